@@ -10,4 +10,4 @@
 
 **Cost.** Its partitions stand until the upgrade is finished. A node of 0.3.0 still rejects such events.
 
-**Test.** `scripts/bugs/mended/change_events_are_rejected_during_upgrade.py`. Its finder saw it fail without the fix.
+**Closed.** No release serves beside 0.3.0 any more, so the wait and its script are gone.

@@ -16,4 +16,4 @@
 
 **Test.** `a_source_stops_if_a_tombstone_may_have_gone_unread` (`tests/kafka/stops.rs`), and `a_keyed_source_that_may_not_ask_how_long_tombstones_stay_waits_at_a_gap` (`rights.rs`), which was seen to fail without its fix.
 
-**Open.** [A script](../../scripts/bugs/open/compacted_tombstone_is_missed.py) shows it for a source of 0.3.0.
+**Closed.** A source of 0.3.0 now waits at a gap like any other, and names the right. The exception was deleted, so the test in `rights.rs` covers both.

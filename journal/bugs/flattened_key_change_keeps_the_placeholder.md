@@ -14,10 +14,12 @@
 | Stop at every placeholder without a row | With `start = 'latest'`, each old row would stop the source. |
 | Reject the record | Tried and undone: it lost the row and its later updates. |
 
-**What is left.** Without that header, a create looks like the update of a row from before the source's start. Both get the placeholder, and the topic may never have had the value: `scripts/bugs/open/flattened_key_change_keeps_the_placeholder.py`.
+**What 0.4.0 left.** Without that header, a create looks like the update of a row from before the source's start. Both get the placeholder, and the topic may never have had the value: `scripts/bugs/open/flattened_key_change_keeps_the_placeholder.py`.
 
 A change of the key to that of a row which a column marks as deleted takes that row's value, which is NULL. That was seen once. Such a row looks like one that was inserted by hand after the stop.
 
 **Cost.** Such a source ran on in 0.3.0, and now waits for an operator.
 
 **Test.** `a_flattened_change_of_a_key_that_lacks_a_long_value_stops_the_source` (`tests/kafka/events.rs`). It was seen to fail with the header ignored. Its records are made up. The header's name is from Debezium's code, and no real Debezium was run.
+
+**Closed.** [A source now declares what its events are](../declared-events.md). A placeholder without a row always stops it. The test keeps its name, and sends no header.

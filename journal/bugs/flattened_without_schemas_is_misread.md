@@ -6,7 +6,7 @@
 
 **Cause.** Such a record does not tell that it is Debezium's, so it is read as any other JSON.
 
-**Not fixed.** Any other producer may send the same bytes, and mean the string, that time in 1970 and that number. So no rule of the record is right for both.
+**Not fixed in 0.4.0.** Any other producer may send the same bytes, and mean the string, that time in 1970 and that number. So no rule of the record is right for both.
 
 | way | why not |
 |---|---|
@@ -15,4 +15,4 @@
 | Know Debezium by its headers `__debezium.context.*` | Only newer versions send them, and a pipeline may drop them. Not tried. |
 | An option that says so | The default would stay wrong. |
 
-**Test.** `scripts/bugs/open/flattened_without_schemas_is_misread.py`.
+**Closed.** [A source now declares what its events are](../declared-events.md). Without an `envelope`, each of these three values stops it. The test is `a_source_without_an_envelope_stops_where_debeziums_meaning_would_differ` (`tests/kafka/declarations.rs`).

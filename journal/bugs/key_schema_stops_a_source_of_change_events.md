@@ -6,6 +6,6 @@
 
 **Cause.** The schema of every event's key is fetched, since [it shows the origin's key](other_key_than_the_origins_misapplies_events.md). By the code, keys that are binary `long`s are also asked for as ids.
 
-**Not fixed.** Without the key, a delete could remove another row unnoticed. To fetch it only for the events that it decides was not tried.
+**Not fixed in 0.4.0.** Without the key, a delete could remove another row unnoticed. To fetch it only for the events that it decides was not tried.
 
-**Test.** `scripts/bugs/open/key_schema_stops_a_source_of_change_events.py`.
+**Closed.** [A source now declares what its events are](../declared-events.md). With `origin_key` it fetches no schema of an event's key. The test is `the_schema_of_an_avro_key_is_needed_only_if_no_key_is_declared` (`tests/kafka/declarations.rs`).

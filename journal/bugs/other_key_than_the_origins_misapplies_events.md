@@ -10,6 +10,8 @@
 
 **Failed attempt.** Updates were doubted too if the record's key was no part of the table's. That [stopped topics with a key of their own](sound_events_stop_a_source_after_the_search_for_kin.md), and was undone.
 
-**What is left.** So an update that changes such a key still leaves its old row. The script shows that. With `meter` called `id`, and `id` called `tenant`, its events are those of the sound case `older` in `scripts/bugs/mended/topics_own_key_stops_a_source.py`, where both rows must stay. No schema says whether a record's key is unique at the origin, so any rule fails one of the two. [Nothing is doubted](delete_without_the_origins_key_removes_another_row.md) if a record's key is no column of the table, or is one value that several fields have.
+**What 0.4.0 left.** So an update that changes such a key still leaves its old row. The script shows that. With `meter` called `id`, and `id` called `tenant`, its events are those of the sound case `older` in `scripts/bugs/mended/topics_own_key_stops_a_source.py`, where both rows must stay. No schema says whether a record's key is unique at the origin, so any rule fails one of the two. [Nothing is doubted](delete_without_the_origins_key_removes_another_row.md) if a record's key is no column of the table, or is one value that several fields have.
 
 **Test.** `a_table_with_any_key_equals_its_origin_or_its_source_stops` (`tests/kafka/events.rs`). It was seen to fail without the fix.
+
+**Closed.** [A source now declares what its events are](../declared-events.md). An update or delete stops it unless the table's key is a part of the origin's, or whole rows are declared. The test is `an_event_that_may_not_tell_its_rows_key_stops_the_source` (`tests/kafka/declarations.rs`).

@@ -8,6 +8,6 @@
 
 **Failed attempt.** To fetch the schemas of all such records' keys [stopped sound sources](key_schema_that_may_not_be_read_stops_a_source.md), and was undone.
 
-**Not fixed.** The decoder would have to ask for a key's schema when it meets such a delete. That was not tried, nor were the other two forms.
+**Not fixed in 0.4.0.** The decoder would have to ask for a key's schema when it meets such a delete. That was not tried, nor were the other two forms.
 
-**Test.** `scripts/bugs/open/rewritten_delete_of_channel_0_is_rejected.py`.
+**Closed.** [A source now declares what its events are](../declared-events.md). No value is doubted any more. The test is `the_schema_of_an_avro_key_is_needed_only_if_no_key_is_declared` (`tests/kafka/declarations.rs`).

@@ -10,6 +10,6 @@
 
 **Other way.** To exempt envelopes would miss rewritten deletes, and every tombstone whose delete has been compacted.
 
-**Not fixed.** An exact rule needs the last delete's key, saved with the offset. The table is right, and only the reject is needless. For a key that is no text, each tombstone is a reject in 0.3.0 too.
+**Not fixed in 0.4.0.** An exact rule needs the last delete's key, saved with the offset. The table is right, and only the reject is needless. For a key that is no text, each tombstone is a reject in 0.3.0 too.
 
-**Test.** `scripts/bugs/open/sound_deletes_with_string_keys_fill_the_rejects.py`.
+**Closed.** [A source now declares what its events are](../declared-events.md). The last delete's key is saved with the offset, and its tombstone is passed over. The test is `a_printed_tombstone_passes_only_after_its_own_delete` (`tests/kafka/declarations.rs`).

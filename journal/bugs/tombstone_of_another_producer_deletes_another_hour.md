@@ -8,6 +8,8 @@
 
 **Fix.** Each such row's key is read too. The partition remembers a row only if its key has the same number and the other meaning, or cannot be read. It forgets that at a row whose key and value both have the other meaning. Otherwise a tombstone is read by itself.
 
-**What is left.** If one producer's keys differ from its values, and another's keys look the same and do not, the last row decides for both. Their tombstones have the same bytes. `scripts/bugs/open/tombstone_of_another_producer_deletes_another_hour.py` shows it.
+**What 0.4.0 left.** If one producer's keys differ from its values, and another's keys look the same and do not, the last row decides for both. Their tombstones have the same bytes. `scripts/bugs/open/tombstone_of_another_producer_deletes_another_hour.py` shows it.
 
 **Test.** `a_tombstone_is_read_by_itself_unless_a_row_has_had_its_time_otherwise_than_its_key` (`tests/kafka/formats.rs`). It was seen to fail without the fix.
+
+**Closed.** [A source now declares what its events are](../declared-events.md). A plain source takes no local time for a key, and Debezium's keys need a schema for one. The test is `a_tombstone_that_may_mean_another_hour_deletes_nothing` (`tests/kafka/declarations.rs`).

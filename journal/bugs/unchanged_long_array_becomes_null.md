@@ -12,10 +12,10 @@ A `text` column is checked too, if the event's schema says that its field is an 
 
 **Other ways.** To read the row back at every NULL for a text would hold ordinary sources to 2,048 updates an epoch. And a text may only look like an array.
 
-**What is left.** Without schemas, an array in `text` that another source or 0.3.0 has saved is not known for one, until an event has an array for that column. [Flattened events](flattened_debezium_delete_keeps_its_row.md) are not checked: they are plain records, in which NULL must be taken as sent.
+**What 0.4.0 left.** Without schemas, an array in `text` that another source or 0.3.0 has saved is not known for one, until an event has an array for that column. [Flattened events](flattened_debezium_delete_keeps_its_row.md) are not checked: they are plain records, in which NULL must be taken as sent.
 
 **Cost.** A true NULL for a long `text[]`, or a long array in `jsonb`, stops a source too. Each update without its old row that has NULL for an array or a document reads its row back. Eight bytes with each offset.
 
 **Test.** `null_stops_a_source_for_any_array_that_its_origin_may_have_moved` and `a_source_remembers_which_texts_are_arrays_at_its_origin` (`tests/kafka/events.rs`), and `a_schema_tells_which_null_for_a_text_may_be_an_array` (`ingest/src/records/tests/crossed.rs`). All were seen to fail without the fix.
 
-**Open.** [A script](../../scripts/bugs/open/unchanged_long_array_becomes_null.py) shows the case without schemas.
+**Closed.** [A source now declares what its events are](../declared-events.md). Every event has a schema, which tells what is an array, and flattened ones are checked too. The test is `null_for_a_long_array_stops_a_flattened_source_unless_whole_rows_are_logged` (`tests/kafka/events.rs`).

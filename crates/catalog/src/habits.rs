@@ -5,20 +5,21 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Habits {
     /// Whether the last key in quotes was its row's with them, or else as a JSON string.
-    /// For a key with a `timestamptz` it says instead whether the number was a local time in the last
-    /// row whose record's key had it otherwise.
     pub keeps_quotes: Option<bool>,
     /// Whether the last key was its row's integer in binary.
     pub has_binary_keys: bool,
     pub schemas: LastSchemas,
-    /// The ids of the text columns for which change events have had arrays.
-    pub arrays: RoughSet,
+    /// Only format 5 has a use for it.
+    arrays: RoughSet,
     /// The rest is about change events. As the last one's [`Shape`] had them, with the count of those
     /// that were not dropped.
     width: usize,
     unfilled: (RoughSet, usize),
     /// The fields that any has had to spare, and the most that one has had of no dropped column.
     spare: (RoughSet, usize),
+    /// The hash of the last record's key, if that record was a delete.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub deleted_key: Option<u64>,
 }
 
 /// The ids of the Avro schemas that records of different names have last had. No registry gives out 0.
@@ -53,18 +54,14 @@ pub struct Shape {
 
 /// A set of a fixed size, whose members may share a bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RoughSet(u64);
+struct RoughSet(u64);
 
 impl RoughSet {
-    pub fn add(&mut self, member: u64) {
+    fn add(&mut self, member: u64) {
         self.0 |= 1 << (member % 64);
     }
 
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn may_have(self, member: u64) -> bool {
+    fn may_have(self, member: u64) -> bool {
         self.0 & 1 << (member % 64) != 0
     }
 }

@@ -59,7 +59,7 @@ pub use cold::{ColdChange, ColdSettings};
 pub use columns::{Check, Design, Fallback, SeenColumns};
 pub use filling::{Purpose, Refill};
 pub use former_retentions::FormerRetention;
-pub use habits::{Habits, LastSchemas, RoughSet, Shape};
+pub use habits::{Habits, LastSchemas, Shape};
 pub use history::{Emptying, Expired, Loss};
 pub use holding::is_of_a_row;
 pub use inheriting::{Erasure, Inheritance};

@@ -11,7 +11,7 @@ use tidemark_base::{Code, Result, Timestamp};
 use tidemark_catalog::{Offsets, Source};
 use tokio::time::Instant;
 
-use crate::stopped::{Failure, can_stop};
+use crate::stopped::Failure;
 use crate::topic::{Cleanup, Cursor, Record, Topic};
 
 const MISSED_TOMBSTONE: Code = Code(*b"55K02");
@@ -38,7 +38,7 @@ pub async fn overdue(
         Cleanup::Unknown => Some(KEPT_BY_DEFAULT),
         Cleanup::FromItsStart => None,
     };
-    if let Some(keeps_tombstones) = keeps_tombstones.filter(|_| can_stop()) {
+    if let Some(keeps_tombstones) = keeps_tombstones {
         for (&partition, at) in starts.iter().filter(|it| it.1.next > 0) {
             let last = topic.last_before(topic_id, (partition, at.next), u64::MAX).await?;
             let sent_at = last.map(|it| Timestamp(it.timestamp.saturating_mul(1000)));
@@ -63,8 +63,7 @@ impl Gaps {
         }
         let (keeps_tombstones, must_ask) = match self.cleanup {
             Some((_, Cleanup::Compaction { keeps_tombstones })) => (keeps_tombstones, false),
-            // A login did not need that right in format 4.
-            Some((_, Cleanup::Unknown)) => (KEPT_BY_DEFAULT, source.is_strict),
+            Some((_, Cleanup::Unknown)) => (KEPT_BY_DEFAULT, true),
             _ => return Ok(()),
         };
         let pause = LEAST_NOTE_PAUSE.max(keeps_tombstones / NOTES_PER_RETENTION);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use tidemark_base::{Error, Reservation, Result, env};
-use tidemark_catalog::{Op, Relation, RetentionClock, RoughSet};
-use tidemark_ingest::records::{self, AvroSchemas, Decoded, Reading};
+use tidemark_catalog::{Op, Relation, RetentionClock};
+use tidemark_ingest::records::{self, Aspect, AvroSchemas, Decoded, Reading};
 use tidemark_node::{Cutoff, Snapshot};
 use tidemark_sql::Writer;
 use tidemark_storage::{Binding, Write, WriteBuilder};
@@ -50,8 +50,6 @@ pub struct Encoder {
     max_bytes: usize,
     habits: AllHabits,
     repeats: Repeats,
-    /// Those of all the habits, and of the records.
-    arrays: RoughSet,
 }
 
 impl Encoder {
@@ -72,7 +70,6 @@ impl Encoder {
             Arc::make_mut(&mut ahead).clock =
                 RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
-        let arrays = habits.values().map(|it| it.arrays).fold(RoughSet::default(), RoughSet::union);
         Ok(Self {
             context,
             reading,
@@ -83,33 +80,25 @@ impl Encoder {
             max_bytes,
             habits,
             repeats,
-            arrays,
         })
     }
 
     /// Takes only the records with `indexes`. `saved` gives an epoch with all earlier writes, and
     /// the turn in which it is read.
     pub async fn encode(
-        mut self,
+        self,
         (records, indexes): (Arc<Vec<Record>>, Range<usize>),
         mut memory: Reservation,
         saved: impl Future<Output = Result<(Arc<Snapshot>, Option<HeldTurn>)>>,
     ) -> Result<Encoded> {
         let (same, first) = (records.clone(), indexes.start);
         let decode = move || {
-            let (records, plain) = loop {
-                let records = self.bytes_of(&same[indexes.clone()]);
-                let target = (&self.ahead, &self.writer);
-                let plain = self.reading.decode(target, &self.schemas, &records, self.max_bytes)?;
-                let all = self.arrays.union(plain.arrays);
-                if std::mem::replace(&mut self.arrays, all) == all {
-                    break (records, plain);
-                }
-            };
+            let (records, target) = (self.bytes_of(&same[indexes]), (&self.ahead, &self.writer));
+            let plain = self.reading.decode(target, &self.schemas, &records, self.max_bytes)?;
             let clock = self.ahead.clock.at(self.writer.trusted_at);
             let found =
                 dependents((&self.table, &self.decoder()), &records[..plain.count], &plain, clock)?;
-            Ok((Arc::new(self), Arc::new(found), plain))
+            Ok((self, found, plain))
         };
         let (own, dependents, plain) = env::blocking(|| env::contain(decode)).await?;
         let (mut earlier, mut turn) = (Earlier::default(), None);
@@ -118,16 +107,6 @@ impl Encoder {
             (snapshot, turn) = saved.await?;
             let at = (&*own.context.node, &*snapshot);
             earlier = Earlier::read(at, &own.table, &dependents, &mut memory).await?;
-            let (shared, same, known, events) =
-                (own.clone(), records.clone(), earlier.clone(), dependents.clone());
-            let count = plain.count;
-            let trial = move || {
-                let records = shared.bytes_of(&same[first..][..count]);
-                known.needs_kin((&shared.table, &shared.decoder()), &records, &events)
-            };
-            if env::blocking(|| env::contain(trial)).await? {
-                earlier.count_kin(at, &own.table, &dependents).await?;
-            }
         }
         let finish = move || own.finish(&records[first..], plain, (earlier, &dependents), memory);
         let mut encoded = env::blocking(|| env::contain(finish)).await?;
@@ -136,11 +115,7 @@ impl Encoder {
     }
 
     fn bytes_of<'a>(&self, records: &'a [Record]) -> Vec<records::Record<'a>> {
-        let read = |it: &'a Record| {
-            let mut own = self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref());
-            (own.arrays, own.is_moved) = (self.arrays, events::is_moved(&self.context.source, it));
-            own
-        };
+        let read = |it: &'a Record| self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref());
         records.iter().map(read).collect()
     }
 
@@ -157,11 +132,7 @@ impl Encoder {
         (earlier, dependents): (Earlier, &[Dependent]),
         memory: Reservation,
     ) -> Result<Encoded> {
-        let signs = Signs::new(
-            (&self.table, &self.decoder()),
-            &self.bytes_of(&records[..plain.count]),
-            &plain,
-        )?;
+        let signs = Signs::new(&self.table, &self.bytes_of(&records[..plain.count]), &plain);
         let source = &self.context.source;
         let mut found = signs.follow(records, self.habits.clone(), source);
         let again = |so_far: Decoded, end: usize| {
@@ -170,8 +141,8 @@ impl Encoder {
             for at in found.binary.iter().filter(|at| **at < end) {
                 own[*at].has_binary_key = true;
             }
-            for (at, is_local) in found.local_keys.iter().filter(|it| it.0 < end) {
-                own[*at].has_local_key = Some(*is_local);
+            for at in found.spent.iter().filter(|at| **at < end) {
+                own[*at] = own[*at].as_to(Aspect::Spent);
             }
             let target = (&*self.table, &self.decoder());
             let mut all = earlier.clone().decode(target, &own, (dependents, &found.keep_quotes))?;
@@ -182,11 +153,11 @@ impl Encoder {
             Ok::<_, Error>(all)
         };
         let (count, mut decoded) = (plain.count, plain);
-        if !dependents.is_empty() || !found.binary.is_empty() || !found.local_keys.is_empty() {
+        if !dependents.is_empty() || !found.binary.is_empty() || !found.spent.is_empty() {
             decoded = again(decoded, count)?;
         }
         let stops = |(at, cause): &&(usize, Error)| {
-            events::stops(source, (&self.reading, &self.schemas), &records[*at], cause)
+            events::stops(source, (&self.reading, &self.schemas), (&records[*at], &self.bytes_of(&records[*at..=*at])[0]), cause)
         };
         let obstacle = decoded.rejects.iter().find(stops).cloned();
         let obstacle = found.obstacle.iter().cloned().chain(obstacle).min_by_key(|it| it.0);
@@ -197,10 +168,7 @@ impl Encoder {
         if records.len() < count {
             found = signs.follow(records, self.habits.clone(), source);
         }
-        found.habits.values_mut().for_each(|it| it.arrays = self.arrays);
-        // Earlier records of this write may have removed an event's kin, so the next looks again.
-        let is_sure = |(at, cause): &(usize, Error)| *at == 0 || *cause != records::lacks_old_key();
-        let obstacle = obstacle.filter(|it| it.0 == records.len()).filter(is_sure).map(|it| it.1);
+        let obstacle = obstacle.filter(|it| it.0 == records.len()).map(|it| it.1);
         Ok(Encoded { batch: self.batch(records, decoded, memory)?, obstacle, habits: found.habits })
     }
 

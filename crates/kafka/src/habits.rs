@@ -1,5 +1,5 @@
 //! What only a partition's earlier records tell of one: whether its origin has renamed a column,
-//! and whether a tombstone's key is a JSON string, a text, an integer in binary or a local time.
+//! whether a tombstone only repeats a delete, and whether its key is a JSON string, a text or binary.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,13 +7,11 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
-use tidemark_base::{Code, Error, Result};
-use tidemark_catalog::{ColumnType, Habits, Kind, Offsets, Relation, Shape, Source};
+use tidemark_base::{Code, Error, release, stable_hash};
+use tidemark_catalog::{Habits, Kind, Offsets, Relation, Shape, Source};
 use tidemark_ingest::json::unquote;
-use tidemark_ingest::records::{self, Decoded};
+use tidemark_ingest::records::{self, Decoded, is_printed};
 
-use crate::earlier::Decode;
-use crate::stopped::can_stop;
 use crate::topic::Record;
 
 pub const RENAMED: Code = Code(*b"55K04");
@@ -24,8 +22,6 @@ pub type AllHabits = BTreeMap<u32, Habits>;
 /// What each of some records shows.
 pub struct Signs {
     all: Vec<Sign>,
-    /// Whether the table's key has a `timestamptz`, of which [`Habits::keeps_quotes`] then tells.
-    has_time_key: bool,
     /// Whether a key has the form of which [`Habits::has_binary_keys`] tells for this table.
     may_be_binary: fn(&[u8]) -> bool,
 }
@@ -34,10 +30,9 @@ pub struct Signs {
 struct Sign {
     shape: Option<Arc<Shape>>,
     keeps_quotes: Option<bool>,
-    /// Whether its time is a local one, if its key has the same as its value.
-    agrees_on_local: Option<bool>,
     is_binary: Option<bool>,
     is_tombstone: bool,
+    is_delete: bool,
 }
 
 pub struct Findings {
@@ -45,8 +40,8 @@ pub struct Findings {
     pub keep_quotes: Vec<Option<bool>>,
     /// The indexes of the tombstones whose keys are in binary, or printed.
     pub binary: Vec<usize>,
-    /// The index of each tombstone with such a key, and whether its row's was a local time.
-    pub local_keys: Vec<(usize, bool)>,
+    /// Those of the tombstones that follow their own delete.
+    pub spent: Vec<usize>,
     /// The first that stops the source.
     pub obstacle: Option<(usize, Error)>,
     pub habits: AllHabits,
@@ -56,10 +51,13 @@ pub fn habits_in(places: &Offsets) -> AllHabits {
     places.iter().filter_map(|(partition, at)| Some((*partition, at.last?.habits))).collect()
 }
 
-/// Format 4 cannot keep them.
 pub fn keep(habits: &AllHabits, places: &mut Offsets) {
-    for (partition, at) in places.iter_mut().filter(|_| can_stop()) {
-        at.last.iter_mut().zip(habits.get(partition)).for_each(|(last, it)| last.habits = *it);
+    for (partition, at) in places {
+        if let (Some(last), Some(own)) = (&mut at.last, habits.get(partition)) {
+            let deleted_key = own.deleted_key.filter(|_| release::in_force() >= 6);
+            last.habits = *own;
+            last.habits.deleted_key = deleted_key;
+        }
     }
 }
 
@@ -70,22 +68,18 @@ fn in_binary(key: &[u8]) -> Option<i64> {
     int.or(key.try_into().map(i64::from_be_bytes)).ok()
 }
 
-/// As Kafka Connect's `StringConverter` writes a key with fields, which cannot be read back.
-fn is_printed(key: &[u8]) -> bool {
-    key.starts_with(b"Struct{")
-}
-
 impl Signs {
     /// `plain` is what the records give by themselves.
     pub fn new(
-        (table, decode): (&Relation, &impl Decode),
+        table: &Relation,
         records: &[records::Record],
         plain: &Decoded,
-    ) -> Result<Self> {
+    ) -> Self {
         let mut all = Vec::from_iter(
             records.iter().map(|it| Sign { is_tombstone: it.is_tombstone, ..Sign::default() }),
         );
         plain.shapes.iter().for_each(|(at, shape)| all[*at].shape = Some(shape.clone()));
+        plain.deletes.iter().for_each(|at| all[*at].is_delete = true);
         if let Kind::Keyed { primary_key } = &table.kind
             && let [column] = primary_key[..]
         {
@@ -113,47 +107,29 @@ impl Signs {
                 all[at].is_binary = key.map(|it| in_binary(it) == Some(*own));
             }
         }
-        let timed =
-            Vec::from_iter(plain.local_keys.iter().filter(|it| !records[it.0].is_tombstone));
-        let keys = timed.iter().map(|it| records::Record::new(records[it.0].key, None));
-        let in_keys = decode(&Vec::from_iter(keys))?.local_keys;
-        for (index, &(at, own)) in timed.into_iter().enumerate() {
-            match in_keys.binary_search_by_key(&index, |it| it.0).map(|it| in_keys[it].1) {
-                // Nothing follows from a key with another number.
-                Ok(key) if key.micros != own.micros => {}
-                Ok(key) if key.is_local == own.is_local => {
-                    all[at].agrees_on_local = Some(own.is_local)
-                }
-                _ => all[at].keeps_quotes = Some(own.is_local),
-            }
-        }
-        let is_time = |at: &usize| table.columns[*at].data_type == ColumnType::TimestampTz;
-        let has_time_key =
-            matches!(&table.kind, Kind::Keyed { primary_key } if primary_key.iter().any(is_time));
         let has_text_key = matches!(&table.kind, Kind::Keyed { primary_key }
             if table.columns[primary_key[0]].data_type.arrow() == DataType::Utf8);
         let may_be_binary =
             if has_text_key { is_printed } else { |it: &[u8]| in_binary(it).is_some() };
-        Ok(Self { all, has_time_key, may_be_binary })
+        Self { all, may_be_binary }
     }
 
     /// Goes through the first of the records, from the habits before them.
     pub fn follow(&self, records: &[Record], mut habits: AllHabits, source: &Source) -> Findings {
         let (mut keep_quotes, mut binary, mut first) = (Vec::new(), Vec::new(), None);
-        let mut local_keys = Vec::new();
+        let mut spent = Vec::new();
         for (at, (record, sign)) in records.iter().zip(&self.all).enumerate() {
             let (partition, offset) = (record.partition as u32, record.offset as u64);
             let own = habits.entry(partition).or_default();
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
-            own.keeps_quotes.take_if(|it| sign.agrees_on_local == Some(!*it));
-            keep_quotes.push(own.keeps_quotes.filter(|_| !self.has_time_key));
-            let is_local = own.keeps_quotes.filter(|_| self.has_time_key && sign.is_tombstone);
-            local_keys.extend(is_local.map(|it| (at, it)));
+            keep_quotes.push(own.keeps_quotes);
+            let key = || record.key.as_deref().map(stable_hash);
+            let deleted = std::mem::replace(&mut own.deleted_key, sign.is_delete.then(key).flatten());
+            spent.extend((sign.is_tombstone && deleted.is_some() && deleted == key()).then_some(at));
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
             let fits = || record.key.as_deref().is_some_and(self.may_be_binary);
             binary.extend((own.has_binary_keys && sign.is_tombstone && fits()).then_some(at));
             if sign.shape.as_ref().is_some_and(|it| own.sees_renaming(it))
-                && can_stop()
                 && !source.accepts(RENAMED, partition, offset)
             {
                 first = first.or(Some(at));
@@ -164,7 +140,7 @@ impl Signs {
         Findings {
             keep_quotes,
             binary,
-            local_keys,
+            spent,
             obstacle: first.map(|at| (at, RENAMED.error(cause))),
             habits,
         }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use reqwest::Url;
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, Result, release};
 use tidemark_catalog::{KafkaOptions, Offsets};
 use tidemark_ingest::copy;
-use tidemark_ingest::records::{Format, Reading, TimeUnit};
+use tidemark_ingest::records::{Envelope, Format, Origin, Reading, TimeUnit};
 use tidemark_sql::Zone;
 use tidemark_sql::lexer::Lexer;
 use tidemark_sql::value::parse_boolean;
@@ -16,7 +16,7 @@ const MAX_BYTES: usize = 256 << 10;
 
 const NAMES: &str = "brokers topic format tls tls_ca tls_certificate tls_key sasl user password \
     columns delimiter null quote escape registry registry_user registry_password registry_ca \
-    time_zone time_unit envelope decimals";
+    time_zone time_unit envelope origin_key replica_identity schema decimals";
 
 /// How to reach a topic.
 pub struct Address {
@@ -112,6 +112,13 @@ impl Unread {
         self.parse(name, &words.join(" or "), find)
     }
 
+    fn names(&mut self, name: &str) -> Result<Option<Vec<String>>> {
+        self.parse(name, "a list of names", |text| {
+            let mut lexer = Lexer::new(text);
+            lexer.list(Lexer::name).ok().filter(|_| lexer.is_at_end())
+        })
+    }
+
     fn pair(&mut self, one: &str, other: &str) -> Result<Option<(String, String)>> {
         match (self.take(one), self.take(other)) {
             (Some(_), None) => Err(invalid(format!("{one} needs the option {other}"))),
@@ -153,11 +160,34 @@ impl Unread {
         let given = given.into_iter().flatten().chain([("format", "csv".into())]);
         let given = given.map(|(name, value)| (name.into(), copy::Columns::Listed(vec![value])));
         let options = Arc::new(copy::Options::new(given.collect(), true)?);
-        let columns = self.parse("columns", "a list of names", |text| {
-            let mut lexer = Lexer::new(text);
-            lexer.list(Lexer::name).ok().filter(|_| lexer.is_at_end())
-        })?;
+        let columns = self.names("columns")?;
         Ok(Format::Csv { options, columns: columns.unwrap_or_default() })
+    }
+
+    fn envelope(&mut self) -> Result<Envelope> {
+        use Envelope::{Debezium, Flattened};
+        let all = [("none", Envelope::None), ("debezium", Debezium), ("flattened", Flattened)];
+        let given = self.choose("envelope", &all)?;
+        if given.is_some_and(|it| it != Debezium) {
+            release::require(6, "that envelope")?;
+        }
+        Ok(given.unwrap_or(Envelope::Unstated))
+    }
+
+    fn origin(&mut self, format: &Format) -> Result<Origin> {
+        let key = self.names("origin_key")?;
+        let identity = self.choose("replica_identity", &[("default", false), ("full", true)])?;
+        let schema = match format {
+            Format::Json => self.parse("schema", "the schema that an event has beside its payload", |text| {
+                let schema: serde_json::Value = serde_json::from_str(text).ok()?;
+                schema["fields"].is_array().then(|| text.to_owned())
+            })?,
+            _ => None,
+        };
+        if key.is_some() || identity.is_some() || schema.is_some() {
+            release::require(6, "a source's origin_key, replica_identity or schema")?;
+        }
+        Ok(Origin { key, logs_whole_rows: identity.unwrap_or_default(), schema })
     }
 
     fn registry(&mut self) -> Result<RegistryAddress> {
@@ -191,8 +221,12 @@ impl SourceOptions {
             let units =
                 [("s", Second), ("ms", Millisecond), ("us", Microsecond), ("ns", Nanosecond)];
             reading.time_unit = unread.choose("time_unit", &units)?;
-            reading.is_debezium = unread.choose("envelope", &[("debezium", ())])?.is_some();
-            reading.has_plain_decimals = unread.choose("decimals", &[("string", ())])?.is_some();
+            reading.envelope = unread.envelope()?;
+            if reading.is_debezium() {
+                reading.origin = unread.origin(&reading.format)?;
+            }
+            // Stored sources may have it. A schema now tells what it did.
+            unread.take("decimals");
         }
         unread.finish().map(|()| Self { address, reading, registry })
     }

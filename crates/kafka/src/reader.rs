@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidemark_base::Timestamp;
 use tidemark_base::{Code, Error, RegionId, Result};
 use tidemark_catalog::{Offset, Offsets, SourceStop};
-use tidemark_ingest::records::{self, Format, Reading};
+use tidemark_ingest::records::{self, Envelope, Format, Reading};
 use tidemark_node::{Node, Snapshot};
 use tidemark_storage::{Advance, OffsetStep};
 use tokio::sync::mpsc;
@@ -27,7 +27,7 @@ use crate::registry::Registry;
 use crate::repeats::{self, Repeats};
 use crate::running::{Context, cluster_time};
 use crate::status::Health;
-use crate::stopped::{Failure, can_stop, check_not_stopped, stop};
+use crate::stopped::{Failure, check_not_stopped, stop};
 use crate::topic::{Cursor, LOST_MARK, Record, Topic, size_bytes};
 use crate::versions::{self, Versions};
 
@@ -84,7 +84,7 @@ pub async fn run(
     health: Arc<Health>,
 ) -> Result<()> {
     let (mut margin, mut doubts) = (Margin::default(), (0, Instant::now()));
-    let (could_stop, mut losses) = (can_stop(), Losses::default());
+    let mut losses = Losses::default();
     let found = loop {
         let began = Instant::now();
         match read(&context, (region, &partitions), &health, (&margin, &mut losses)).await {
@@ -104,11 +104,6 @@ pub async fn run(
                     "Kafka's log seems not to go on from what was read, and is checked again";
                 health.fail(&context.source.name, Code::WRONG_STATE.error(doubt));
                 sleep(DOUBT_PAUSE).await;
-            }
-            // It has read no row back, and no `ACCEPT` could be kept.
-            Err(Failure::Stop(SourceStop { error, .. })) if !could_stop => {
-                let waits = "it waits until the upgrade is finished, and then tries again";
-                return Err(error.code.error(format!("{waits}; so far, {error}")));
             }
             Err(Failure::Stop(found)) => break found,
         }
@@ -139,7 +134,7 @@ async fn read(
     let positions = partitions.iter().map(|&it| (it, source.offset(it, &saved))).collect();
     let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
     let fetch_bytes = fetch_bytes.clamp(FETCH_BYTES.0, FETCH_BYTES.1);
-    let has_versions = matches!(reading.format, Format::Avro) && !reading.is_debezium;
+    let has_versions = matches!(reading.format, Format::Avro) && reading.envelope != Envelope::Debezium;
     let mut fetcher = Fetcher {
         context: context.clone(),
         reading: Arc::new(reading),
@@ -223,7 +218,7 @@ fn period(node: &Node) -> Duration {
     (epoch.unwrap_or_default() / 2).clamp(PERIOD.0, PERIOD.1)
 }
 
-pub fn bytes_of(record: &Record) -> records::Record<'_> {
+fn bytes_of(record: &Record) -> records::Record<'_> {
     records::Record::new(record.key.as_deref(), record.value.as_deref())
 }
 
@@ -249,13 +244,7 @@ impl Fetcher {
         let (first, mut renamed) = (records.partition_point(|it| !self.wants(it)), None);
         if let Some(registry) = &mut self.registry {
             registry.learn(&records, (source, &self.reading, &self.cursor)).await?;
-            if can_stop()
-                && !self.reading.is_debezium
-                && !node.known_catalog().get(source.table)?.is_stream()
-            {
-                registry.learn_keys(&records, (source, &self.reading)).await?;
-            }
-            if let Some(versions) = self.versions.as_mut().filter(|_| can_stop()) {
+            if let Some(versions) = &mut self.versions {
                 let wanted = (&records[first..], habits_in(&before));
                 renamed = versions.first_stop((&context, &self.reading), registry, wanted).await?;
             }
@@ -298,7 +287,7 @@ impl Fetcher {
             return Ok(());
         };
         let (Context { node, source, .. }, topic) = (&*self.context, &self.cursor.topic);
-        if cause == records::lacks_long_value() && self.reading.is_debezium && can_stop() {
+        if cause == records::lacks_long_value() {
             let table = node.known_catalog().get(source.table)?.clone();
             let schemas = self.registry.as_ref().map(|it| it.schemas.clone()).unwrap_or_default();
             let position =
@@ -308,7 +297,7 @@ impl Fetcher {
                 return Ok(());
             }
         }
-        Err(events::stop_at(&left[0], cause, (source, &self.reading), topic).await?)
+        Err(events::stop_at(&left[0], cause, source, topic).await?)
     }
 
     /// The records that follow the cursor's positions, which are `before`. Unwanted ones come first.
@@ -324,7 +313,7 @@ impl Fetcher {
             Code::WRONG_STATE | LOST_MARK => Failure::Broken(error),
             _ => Failure::Passing(error),
         })?;
-        if can_stop() && !node.known_catalog().get(source.table)?.is_stream() {
+        if !node.known_catalog().get(source.table)?.is_stream() {
             self.gaps.check((source, &mut self.cursor), (before, &records), now).await?;
         }
         if !source.unwanted.0.is_empty() {

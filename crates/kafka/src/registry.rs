@@ -13,9 +13,7 @@ use tidemark_catalog::{OffsetBounds, Source};
 use tidemark_ingest::records::{AvroSchemas, Reading, schema_id};
 use tokio::time::{Instant, sleep};
 
-use crate::events::is_moved;
 use crate::options::RegistryAddress;
-use crate::stopped::can_stop;
 use crate::topic::{Cursor, Record};
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -84,8 +82,7 @@ impl Registry {
         };
         let (mut is_awaited, mut needed) = (BTreeMap::<u32, bool>::new(), BTreeMap::new());
         for record in records {
-            // An event's key shows its origin's, but it can do without.
-            if let Some(id) = new_id(record.key.as_ref()).filter(|_| reading.is_debezium) {
+            if let Some(id) = new_id(record.key.as_ref()).filter(|_| reading.checks_keys()) {
                 is_awaited.entry(id).or_default();
             }
             let Some(id) = new_id(record.value.as_ref().or(record.key.as_ref())) else { continue };
@@ -94,7 +91,7 @@ impl Registry {
             *is_awaited.entry(id).or_default() |= !is_given_up
                 && !self.denied.contains(&id)
                 && !self.awaited.contains(partition, offset);
-            if !is_given_up && can_stop() && LIKELY_IDS.contains(&id) {
+            if !is_given_up && LIKELY_IDS.contains(&id) {
                 needed.entry(id).or_insert((partition, offset));
             }
         }
@@ -122,22 +119,6 @@ impl Registry {
             return Err(refusal("it has no schemas at all"));
         }
         Ok(())
-    }
-
-    /// After [`Self::learn`], fetches the schemas of the keys that tell whether a flattened event has
-    /// lost a long value. Any other record's key may be no Avro at all, or closed to the login.
-    pub async fn learn_keys(
-        &mut self,
-        records: &[Record],
-        (source, reading): (&Source, &Reading),
-    ) -> Result<()> {
-        let is_judged = |it: &&Record| {
-            is_moved(source, it)
-                && it.value.as_ref().is_some_and(|it| self.schemas.has_placeholder(it))
-        };
-        let ids = records.iter().filter(is_judged).filter_map(|it| schema_id(it.key.as_ref()?));
-        let new = ids.filter(|it| LIKELY_IDS.contains(it) && !self.schemas.has(*it)).collect();
-        self.fetch(new, reading).await.map(drop)
     }
 
     /// Returns those that the registry denies having.

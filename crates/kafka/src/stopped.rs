@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use tidemark_base::{Code, Error, RelationId, Result, release};
+use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Catalog, Relation, Source, SourceChange, SourceStop};
 use tidemark_node::Node;
 use tidemark_sql::lexer::quote;
@@ -36,16 +36,8 @@ impl Failure {
     }
 }
 
-/// Whether the catalog can keep a stop, and its `ACCEPT`.
-pub fn can_stop() -> bool {
-    release::in_force() >= 5
-}
-
 /// Stops all readers of a source, unless it has been altered.
 pub async fn stop(node: &Node, source: &Arc<Source>, stop: SourceStop) -> Result<()> {
-    if !can_stop() {
-        return Ok(());
-    }
     let new = Arc::new(Source { stop: Some(stop), ..Source::clone(source) });
     node.change_source(SourceChange::Replace { old: source.clone(), new }).await
 }

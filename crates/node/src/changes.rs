@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::AsArray;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use bytes::Bytes;
@@ -179,19 +179,6 @@ impl Node {
             ([None, Some((snapshot.epoch, view.id))], Window::unexpired((snapshot, view)));
         self.gather_pages(snapshot.partitions(), sides, window, &mut pages).await?;
         pages.into_changes(view, None, i64::MIN).await
-    }
-
-    /// Shows `take` all of a keyed table's rows, a few MiB at a time.
-    pub async fn scan_keyed(
-        &self,
-        (snapshot, table): (&Snapshot, &Relation),
-        mut take: impl FnMut(&[ArrayRef]) -> Result<()>,
-    ) -> Result<()> {
-        let types = Vec::from_iter(table.columns.iter().map(|it| it.data_type.arrow()));
-        let (sides, window) =
-            ([None, Some((snapshot.epoch, table.id))], Window::unexpired((snapshot, table)));
-        let take = |rows: Vec<Bytes>| take(&decode(&types, &rows)?.columns);
-        self.read_pages(snapshot.partitions(), sides, window, take).await.map(drop)
     }
 
     /// Adds all partitions' rows, and returns the least time after the window.

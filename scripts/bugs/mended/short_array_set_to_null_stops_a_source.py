@@ -19,8 +19,10 @@ import lab
 
 def case(of, value, width):
     row = {"id": 1} | {f"c{n}": 1 for n in range(0 if CONTROL else width - 2)}
+    field = {"field": "a", "type": "string" if of == "jsonb" else "array"}
+    schema = {"fields": [{"field": "after", "fields": [field]}]}
     events = [
-        ({"id": 1}, {"op": op, "before": None, "after": row | {"a": it}})
+        ({"id": 1}, {"schema": schema, "payload": {"op": op, "after": row | {"a": it}}})
         for op, it in (("c", value), ("u", None))
     ]
     return f"id int PRIMARY KEY, a {of}", events, "1|NULL"

@@ -75,7 +75,6 @@ pub struct Declared {
     /// Its type, or that of its elements.
     pub logical: Option<Logical>,
     pub is_array: bool,
-    pub default: Option<Value>,
 }
 
 /// That of each of a row's fields.
@@ -92,8 +91,8 @@ pub fn declarations(
         let logical = of["name"]
             .as_str()
             .and_then(|it| Logical::named(it, &of["parameters"]["scale"], is_debezium));
-        let (is_array, default) = (field["type"] == "array", field.get("default").cloned());
-        Some((field["field"].as_str().or(only)?.into(), Declared { logical, is_array, default }))
+        let is_array = field["type"] == "array";
+        Some((field["field"].as_str().or(only)?.into(), Declared { logical, is_array }))
     };
     Ok(fields(row).chain(only.map(|_| row)).filter_map(typed).collect())
 }
@@ -147,22 +146,6 @@ pub fn infinity(clock: Clock, count: i64) -> Option<&'static str> {
             Some("-infinity")
         }
         _ => None,
-    }
-}
-
-/// Whether Debezium sends this for a required field of a deleted row that its origin has not logged.
-pub fn is_filler(sent: &Sent) -> bool {
-    match sent {
-        Sent::Null | Sent::Json(_) => false,
-        Sent::Boolean(own) => !own,
-        Sent::Integer(own) | Sent::Time(_, own) => *own == 0,
-        Sent::Real(own) => *own == 0.0,
-        Sent::Double(own) => *own == 0.0,
-        Sent::Number(digits) => digits.parse() == Ok(0.0),
-        Sent::Text(own) => {
-            let rest = own.strip_prefix("1970-01-01T").unwrap_or(own);
-            own == "false" || rest.bytes().all(|it| b"0:.Z-".contains(&it))
-        }
     }
 }
 

@@ -1,18 +1,23 @@
-//! Debezium's change events, and what one leaves open if its origin does not log whole rows.
-
-use std::borrow::Cow;
+//! Debezium's change events. A source declares what they are like, and each is checked against that.
+//!
+//! - Each value has a schema: its record's, or the source's.
+//! - An update or delete tells its row's old key: it has the whole old row, or the table's key is a
+//!   part of its origin's, which no update changes.
+//!
+//! What is left open is a long value that an update has not changed, for which the row is read back.
 
 use arrow::array::AsArray;
-use bytes::BytesMut;
-use itertools::Itertools;
-use tidemark_base::release;
 use tidemark_sql::batch::columns_bytes;
-use tidemark_sql::round_times;
 use tidemark_sql::value::json;
 
 use super::named::{Fields, Rows, Syntax};
+use super::places::Places;
 use super::*;
-use crate::names::Difference;
+
+/// The codes of records that are not as their source has declared. `ACCEPT` covers one code at a time.
+pub const NOT_PLAIN: Code = Code(*b"55K07");
+pub const UNTYPED: Code = Code(*b"55K08");
+pub const UNIDENTIFIED: Code = Code(*b"55K09");
 
 /// PostgreSQL moves a row's longest values out of it until the rest has about so much.
 const INLINE_BYTES: usize = 2000;
@@ -20,6 +25,75 @@ const INLINE_BYTES: usize = 2000;
 const HEADER_BYTES: usize = 24;
 /// No time, number or UUID is sent as more.
 const SCALAR_BYTES: usize = 40;
+
+/// What each of a topic's records is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Envelope {
+    /// A row, or a tombstone.
+    None,
+    /// The same. But a keyed table takes none that would mean something else as a flattened event.
+    Unstated,
+    /// A change event.
+    Debezium,
+    /// A change event after Debezium's `ExtractNewRecordState`.
+    Flattened,
+}
+
+/// What a source has declared of the table that its change events come from.
+#[derive(Default)]
+pub struct Origin {
+    /// The columns of its key. By default each record's key must name them.
+    pub key: Option<Vec<String>>,
+    /// Whether its replica identity is `FULL`.
+    pub logs_whole_rows: bool,
+    /// Kafka Connect's schema for the events that have none.
+    pub schema: Option<String>,
+}
+
+impl Origin {
+    /// Whether its key is declared, and has all columns of the table's.
+    fn has_key_of(&self, table: &Relation) -> bool {
+        let fields = Vec::from_iter(self.key.iter().flatten().map(|it| (it.into(), ())));
+        Places::new(table, false).have_key(&fields)
+    }
+}
+
+impl Reading {
+    /// Whether the records are change events, in either form.
+    pub fn is_debezium(&self) -> bool {
+        matches!(self.envelope, Envelope::Debezium | Envelope::Flattened)
+    }
+
+    /// Whether the records may be flattened events, though they are read as plain rows.
+    pub(super) fn is_in_doubt(&self, table: &Relation) -> bool {
+        self.envelope == Envelope::Unstated && !table.is_stream()
+    }
+
+    fn has_old_rows(&self) -> bool {
+        self.envelope == Envelope::Debezium && self.origin.logs_whole_rows
+    }
+
+    /// Whether the keys of records that have values are read.
+    pub fn checks_keys(&self) -> bool {
+        self.is_debezium() && self.origin.key.is_none() && !self.has_old_rows()
+    }
+
+    pub(super) fn check_origin(&self, table: &Relation) -> Result<()> {
+        let refuse = |message| Err(Code::INVALID_PARAMETER.error(message));
+        if self.is_debezium() && table.is_stream() {
+            return refuse(format!("change events need a primary key on \"{}\"", table.name));
+        }
+        let is_open = self.origin.key.is_some() && !self.origin.has_key_of(table);
+        if !is_open || self.has_old_rows() {
+            return Ok(());
+        }
+        refuse(format!(
+            "the primary key of \"{}\" has a column that origin_key lacks, which needs envelope = \
+             'debezium' and replica_identity = 'full'",
+            table.name
+        ))
+    }
+}
 
 impl<'a, S: Syntax<'a>> Rows<'a, S> {
     /// Goes from an event's fields to those of its row. Says what is to be done with that, and
@@ -42,131 +116,92 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         self.places.find(&self.fields)?;
         self.shape = (op == Op::Insert).then(|| self.places.shape());
         let mut old = Vec::new();
-        let has_old = op == Op::Insert && before.is_some_and(|it| self.syntax.enter(it, &mut old));
-        let lacks_old_row = op == Op::Insert && kind == "u" && !has_old;
-        // The columns of the key whose old values the event may not have.
-        let mut open = Vec::new();
-        for ((name, value), place) in self.fields.iter().zip(&self.places.columns) {
-            let Some(place) = place.filter(|it| is_needed(self.table, Op::Remove, *it)) else {
-                continue;
-            };
-            let is_filler = || self.is_filler((name, *value), place);
-            match record.aspect {
-                Aspect::KeyIn(_) => {}
-                Aspect::Plain
-                    if has_old && old.iter().any(|it| it.0 == *name && it.1 != *value) =>
-                {
-                    return Err(needs_earlier_row());
-                }
-                _ => {
-                    open.extend((lacks_old_row || op == Op::Remove && is_filler()).then_some(place))
-                }
-            }
+        let has_old = before.is_some_and(|it| op == Op::Remove || self.syntax.enter(it, &mut old));
+        let is_whole = has_old && self.reading.has_old_rows();
+        if matches!(&*kind, "u" | "d") && !is_whole {
+            self.check_identified(record)?;
         }
-        // The record's key is the origin's, which no update changes. Before format 5, no row is read back.
-        if let Some(key) = record.key.filter(|_| !open.is_empty() && release::in_force() >= 5)
-            && let named = self.fields_in_key(key)
-            && !named.is_empty()
-            && !open.iter().all(|at| named.iter().any(|it| it.0 == *at))
-            // A key with other columns may have been chosen for the topic, and an update cannot tell.
-            && (op == Op::Remove || named.iter().all(|it| is_needed(self.table, Op::Remove, it.0)))
+        let changes_key = |((name, value), place): (&(_, _), &Option<usize>)| {
+            place.is_some_and(|it| is_needed(self.table, Op::Remove, it))
+                && old.iter().any(|it| it.0 == *name && it.1 != *value)
+        };
+        if record.aspect == Aspect::Plain
+            && self.fields.iter().zip(&self.places.columns).any(changes_key)
         {
-            self.origin_key = Some(self.values_of(&named)?);
-            if record.earlier()?.is_empty() {
-                return Err(lacks_old_key());
-            }
+            return Err(needs_earlier_row());
         }
-        Ok((op, lacks_old_row))
+        Ok((op, kind == "u" && !has_old))
     }
 
-    /// Whether a delete may have this value because its origin has not logged the column.
-    fn is_filler(&self, (name, value): (&str, S::Value), place: usize) -> bool {
-        self.syntax.is_default(name, value)
-            || self.syntax.sent(name, value, place).is_ok_and(|it| connect::is_filler(&it))
+    /// As [`Self::enter_event`]. Any such record may be an update.
+    pub(super) fn enter_flattened(&mut self, record: &Record<'a>) -> Result<(Op, bool)> {
+        self.check_identified(record)?;
+        self.places.find(&self.fields)?;
+        let removes = record.aspect == Aspect::KeyIn("after") || self.is_rewritten_delete();
+        Ok((if removes { Op::Remove } else { Op::Insert }, !self.reading.origin.logs_whole_rows))
+    }
+
+    /// Fails unless the table's key is known to be a part of its origin's.
+    fn check_identified(&mut self, record: &Record<'a>) -> Result<()> {
+        let Reading { origin, .. } = self.reading;
+        let mut named = Vec::new();
+        let is_identified = match origin.key {
+            // Without old rows, `check_origin` has made sure of it.
+            Some(_) => !self.reading.has_old_rows() || origin.has_key_of(self.table),
+            None => {
+                record.key.is_some_and(|it| self.syntax.open_key(it, &mut named))
+                    && self.key_places.have_key(&named)
+            }
+        };
+        if is_identified {
+            return Ok(());
+        }
+        Err(UNIDENTIFIED.error(match self.reading.envelope {
+            _ if self.reading.has_old_rows() => {
+                "the update lacks its old row, though replica_identity is 'full'; give its table \
+                 REPLICA IDENTITY FULL"
+            }
+            Envelope::Debezium => {
+                "the record's key does not name all columns of the table's. If the origin's key has \
+                 those, list it in the source's origin_key. Otherwise the origin needs REPLICA \
+                 IDENTITY FULL: set replica_identity = 'full' only if it had that for this event"
+            }
+            _ => {
+                "the record's key does not name all columns of the table's. If the origin's key has \
+                 those, list it in the source's origin_key. Otherwise have Debezium send its envelope"
+            }
+        }))
     }
 
     /// Whether a flattened event is a delete in the form of a row, which no column can mark as one.
-    pub(super) fn is_rewritten_delete(&self, record: &Record<'a>) -> Result<bool> {
-        let fields = || self.fields.iter().zip(&self.places.columns);
-        if !self.fields.iter().any(|it| it.0 == "__deleted" && self.syntax.is_true(it.1))
-            || fields().any(|(it, at)| at.is_some() && matches!(&*it.0, "__deleted" | "__op"))
-        {
-            return Ok(false);
-        }
-        let named = record.key.map(|it| self.fields_in_key(it)).unwrap_or_default();
-        let is_open = |at: &usize| {
-            is_needed(self.table, Op::Remove, *at) && named.iter().all(|it| it.0 != *at)
-        };
-        let is_unlogged = |(it, at): (&(Cow<str>, _), &Option<usize>)| {
-            at.filter(is_open).is_some_and(|at| self.is_filler((&it.0, it.1), at))
-        };
-        match fields().any(is_unlogged) {
-            true => Err(malformed(
-                "the delete may lack its row's values for the columns of the table's key that the \
-                 record's has not; delete that row, and have Debezium send its envelope",
-            )),
-            false => Ok(true),
-        }
-    }
-
-    /// Whether a record's key has all of the table's, as it has not in a table of history.
-    pub(super) fn has_tables_key(&self, record: &Record<'a>) -> bool {
-        let (Some(key), Kind::Keyed { primary_key }) = (record.key, &self.table.kind) else {
-            return false;
-        };
-        let named = self.fields_in_key(key);
+    pub(super) fn is_rewritten_delete(&self) -> bool {
         let mut fields = self.fields.iter().zip(&self.places.columns);
-        primary_key.iter().all(|at| named.iter().any(|it| it.0 == *at))
-            || fields
-                .any(|(it, at)| at.as_slice() == &primary_key[..] && self.syntax.is_key(key, it.1))
+        self.fields.iter().any(|it| it.0 == "__deleted" && self.syntax.is_true(it.1))
+            && !fields.any(|(it, at)| at.is_some() && matches!(&*it.0, "__deleted" | "__op"))
     }
+}
 
-    /// The columns that a record's key has, each with the index of its field in the row.
-    fn fields_in_key(&self, key: &'a [u8]) -> Vec<(usize, usize)> {
-        let (mut own, fields) = (Vec::new(), self.fields.iter());
-        let named = if self.syntax.open_key(key, &mut own) {
-            let is_alike = |one: &str, other: &str| Difference::between(one, other).is_some();
-            fields.positions(|it| own.iter().any(|own| is_alike(&own.0, &it.0))).collect_vec()
-        } else if let Some(printed) = self.fields_in_printed_key(key) {
-            printed
-        } else {
-            // A key of one value has no name, and other fields may equal it by chance.
-            Vec::from_iter(fields.positions(|it| self.syntax.is_key(key, it.1)).exactly_one().ok())
-        };
-        named.into_iter().filter_map(|at| Some((self.places.columns[at]?, at))).collect()
-    }
+/// Why a record gives no plain row, if it has something that Debezium means otherwise.
+pub(super) fn not_plain(what: &str) -> Error {
+    NOT_PLAIN.error(format!(
+        "it has {what}; give the source envelope = 'flattened' if Debezium has sent it, and \
+         otherwise envelope = 'none'"
+    ))
+}
 
-    /// The indexes of the row's fields in a key like `Struct{site=a,id=1}`, from Kafka Connect's
-    /// `StringConverter`. That escapes nothing, so only the row tells which commas are a text's own.
-    fn fields_in_printed_key(&self, key: &[u8]) -> Option<Vec<usize>> {
-        let inner = str::from_utf8(key).ok()?.strip_prefix("Struct{")?.strip_suffix('}')?;
-        let (mut pieces, mut found) = (inner.split(','), Vec::new());
-        while let Some(piece) = pieces.next() {
-            let (name, _) = piece.split_once('=')?;
-            let at = self.fields.iter().position(|it| it.0 == name)?;
-            for _ in self.syntax.string(self.fields[at].1).unwrap_or_default().matches(',') {
-                pieces.next()?;
-            }
-            found.push(at);
-        }
-        Some(found)
-    }
+pub(super) fn local_key() -> Error {
+    NOT_PLAIN.error(
+        "its key has a number for a local time, which a tombstone without a schema would give as \
+         UTC; give the source envelope = 'flattened'",
+    )
+}
 
-    fn values_of(&self, named: &[(usize, usize)]) -> Result<OriginKey> {
-        let read = |&(place, field): &(usize, usize)| {
-            let ((name, value), design) = (&self.fields[field], &self.table.design);
-            let of = self.table.columns[place].data_type;
-            let mut reader = ColumnReader::new(of, self.reading.zone);
-            let sent = self.syntax.sent(name, *value, place);
-            sent.and_then(|it| it.push((&mut reader, of), self.reading, &mut BytesMut::new()))
-                .map_err(|error| in_column(&self.table.columns[place], error))?;
-            Ok(match design.digits.get(&design.id_at(place)) {
-                Some(digits) => (place, round_times(&reader.finish(), *digits)?),
-                None => (place, reader.finish()),
-            })
-        };
-        named.iter().map(read).collect()
-    }
+pub(super) fn untyped(is_key: bool) -> Error {
+    let part = if is_key { "key" } else { "value" };
+    UNTYPED.error(format!(
+        "no schema gives its type; give Kafka Connect the JsonConverter as {part}.converter, with \
+         schemas.enable=true, and put a new event's schema into the source's option schema"
+    ))
 }
 
 /// As [`Reading::position_of_update`].
@@ -236,15 +271,6 @@ pub fn needs_earlier_row() -> Error {
 pub fn lacks_long_value() -> Error {
     malformed(
         "the event lacks a long value, and no row has it; give its table REPLICA IDENTITY FULL",
-    )
-}
-
-/// Why an event gives no rows if the table's key is not its origin's, and may have changed.
-pub fn lacks_old_key() -> Error {
-    malformed(
-        "the table's key has columns that the record's lacks, and the row with the record's key \
-         has other values for those than the event. Delete that row if the origin no longer has \
-         it, and give the origin REPLICA IDENTITY FULL",
     )
 }
 

@@ -2,31 +2,35 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use num_bigint::BigInt;
-use serde_json::Value;
 use serde_json::value::RawValue;
 use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::{ColumnType, Relation};
-use tidemark_sql::value::{MICROS_PER_DAY, MICROS_PER_SECOND, utf8};
+use tidemark_sql::value::{MICROS_PER_DAY, utf8};
 
 use super::connect::{self, Declared, Logical};
+use super::events::{not_plain, untyped};
 use super::named::{Fields, Syntax};
 use super::places::Places;
-use super::values::{Clock, Elements, Sent, is_number, is_text, micros};
-use super::{Reading, Record, TimeUnit, malformed, only_key};
+use super::values::{Clock, Elements, Sent, is_number, is_text, micros, needs_no_schema};
+use super::{Envelope, Reading, Record, TimeUnit, malformed, only_key};
 use crate::json::{Members, unquote, whole};
 
-/// Those from 1970 to after the year 9999.
-const MOST_DAYS: u64 = 3_000_000;
+/// The days from 1970 that a number gives if it is read in too fine a unit, or too coarse a one.
+const ODD_DAYS: [Range<i64>; 2] = [-366..366, 2_932_897..i64::MAX];
 
 pub struct Json<'a> {
     reading: &'a Reading,
     table: &'a Relation,
     places: Places<'a>,
-    /// The schema that the last record had beside its payload, and what that says.
+    /// The last record's schema, and what that says.
     schema: Option<&'a str>,
     declared: HashMap<String, Declared>,
+    /// Whether that came with the record, and so has all its fields.
+    has_own_schema: bool,
+    is_tombstone: bool,
 }
 
 fn unframed(bytes: &[u8]) -> Result<&str> {
@@ -85,7 +89,8 @@ pub fn is_null(value: &[u8]) -> bool {
 impl<'a> Json<'a> {
     pub fn new(reading: &'a Reading, table: &'a Relation) -> Self {
         let places = Places::new(table, false);
-        Self { reading, table, places, schema: None, declared: HashMap::new() }
+        let (schema, declared, has_own_schema, is_tombstone) = Default::default();
+        Self { reading, table, places, schema, declared, has_own_schema, is_tombstone }
     }
 
     /// Whether a column is for the payload as a whole, and not for its field of that name, beside others.
@@ -100,15 +105,41 @@ impl<'a> Json<'a> {
         !meant.contains(&own) || meant.iter().all(|at| *at == own)
     }
 
-    /// A value for the type `of`, which its column had first as `first`.
-    fn scalar(
-        &self,
-        value: &'a str,
-        logical: Option<Logical>,
-        (of, first): (ColumnType, ColumnType),
-    ) -> Result<Sent<'a>> {
+    /// Fails if a field needs a schema, and has none. Of Debezium's, only some keys need none.
+    fn check_typed(&self, name: &str, value: &str, of: ColumnType) -> Result<()> {
+        let is_typed = self.has_own_schema || self.declared.contains_key(name);
+        if !is_typed && self.reading.is_in_doubt(self.table) {
+            return self.doubt(value, of).map_or(Ok(()), |what| Err(not_plain(what)));
+        }
+        let is_plain_key =
+            || self.is_tombstone && needs_no_schema(of) && (!is_text(of) || value.starts_with('"'));
+        match !self.reading.is_debezium() || is_typed || is_plain_key() {
+            true => Ok(()),
+            false => Err(untyped(self.is_tombstone)),
+        }
+    }
+
+    /// What a value is, if a column would take it, and Debezium means another by it.
+    fn doubt(&self, value: &str, of: ColumnType) -> Option<&'static str> {
+        let text = || value.starts_with('"').then(|| unquote(value).ok()).flatten();
+        match of {
+            ColumnType::Timestamp | ColumnType::TimestampTz => {
+                let time = micros(value.parse().ok()?, self.reading.time_unit?).ok()?;
+                let is_odd = time != 0 && ODD_DAYS.iter().any(|it| it.contains(&(time / MICROS_PER_DAY)));
+                is_odd.then_some("a time in 1970 or after 9999, whose number may count another unit")
+            }
+            _ if of.is_json() => serde_json::from_str::<&RawValue>(&text()?)
+                .ok()
+                .map(|_| "a string that holds JSON"),
+            _ if is_number(of) && !needs_no_schema(of) => text()
+                .filter(|it| it.parse().is_ok_and(f64::is_finite) && connect::decimal(it, 0).is_ok())
+                .map(|_| "a number in quotes that is Base64 too"),
+            _ => None,
+        }
+    }
+
+    fn scalar(&self, value: &'a str, logical: Option<Logical>, of: ColumnType) -> Result<Sent<'a>> {
         let reading = self.reading;
-        let is_untyped_event = reading.is_debezium && self.schema.is_none();
         let text = || unquote(value).map_err(invalid);
         Ok(match (value.as_bytes()[0], logical) {
             (b'n', _) => Sent::Null,
@@ -127,71 +158,25 @@ impl<'a> Json<'a> {
             }
             // Debezium sends a document as a string.
             (b'"', _)
-                if of.is_json() && (reading.is_debezium || logical == Some(Logical::Json)) =>
+                if of.is_json() && (reading.is_debezium() || logical == Some(Logical::Json)) =>
             {
                 Sent::Json(text()?)
             }
             _ if of.is_json() => Sent::Json(value.into()),
-            (b'"', _) if is_untyped_event && is_number(of) && !reading.has_plain_decimals => {
-                // Base64 has no such words, but for one that no decimal is likely to be.
-                let is_word = |it: &Cow<str>| matches!(&**it, "NaN" | "Infinity" | "-Infinity");
-                let is_float = matches!(of, ColumnType::Real | ColumnType::Double);
-                Sent::Text(text().ok().filter(|it| is_float && is_word(it)).ok_or_else(|| {
-                    malformed(
-                        "without a schema a decimal may be Base64; give Debezium \
-                         decimal.handling.mode=string, and the source decimals = 'string'",
-                    )
-                })?)
-            }
             (b'"', _) => Sent::Text(text()?),
             (b'{' | b'[', _) => Sent::Json(value.into()),
             (b't' | b'f', _) => Sent::Text(value.into()),
-            _ if is_untyped_event
-                && let Ok(count) = value.parse()
-                && let Some(clock) = self.clock_of(count, (of, first))? =>
-            {
-                Sent::Time(clock, count)
-            }
             _ => Sent::Number(value.into()),
         })
     }
 
-    /// What a number of an event without a schema counts. Debezium chooses that for each column.
-    fn clock_of(&self, count: i64, types: (ColumnType, ColumnType)) -> Result<Option<Clock>> {
-        use ColumnType::{Date, Time, Timestamp, TimestampTz};
-        let is_days =
-            count.unsigned_abs() < MOST_DAYS || connect::infinity(Clock::Days, count).is_some();
-        let unit = match (types, self.reading.time_unit) {
-            ((Date, _), _) => return Ok(Some(Clock::Days)),
-            ((Time, _), _) => {
-                return Err(Code::INVALID_DATETIME.error(
-                    "a time of day that is a number has no unit; have Debezium send schemas, or \
-                     give it time.precision.mode=isostring",
-                ));
-            }
-            ((_, Date), _) if is_days => return Ok(Some(Clock::Days)),
-            ((Timestamp | TimestampTz, _), Some(unit)) => unit,
-            _ => return Ok(None),
-        };
-        // A coarser unit gives an odd time around 1970. Those that stand for "never" are round.
-        let is_odd = |it: i64| it.abs() < 366 * MICROS_PER_DAY && it % MICROS_PER_SECOND != 0;
-        let is_fine = matches!(unit, TimeUnit::Microsecond | TimeUnit::Nanosecond);
-        if self.reading.is_strict && is_fine && micros(count, unit).is_ok_and(is_odd) {
-            return Err(Code::INVALID_DATETIME.error(format!(
-                "{count} seems to count another unit than the source's time_unit; have Debezium \
-                 send schemas, or give it time.precision.mode=connect and the source time_unit = 'ms'"
-            )));
-        }
-        // It sends each time that has a zone as text.
-        Ok(Some(Clock::Local(unit)))
-    }
 }
 
 impl<'a> Syntax<'a> for Json<'a> {
     type Value = &'a str;
 
     fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, &'a str>) -> Result<()> {
-        let is_debezium = self.reading.is_debezium;
+        let is_debezium = self.reading.is_debezium();
         read(unframed(record.bytes)?, fields)?;
         let wrapped = wrapping(fields)
             .filter(|it| is_debezium || record.is_tombstone || !self.wants_whole(*it));
@@ -204,9 +189,13 @@ impl<'a> Syntax<'a> for Json<'a> {
             Some((_, payload)) => read(payload, fields)?,
             None => {}
         }
-        let schema = wrapped.map(|it| it.0).filter(|it| *it != "null");
+        let own = wrapped.map(|it| it.0).filter(|it| *it != "null");
+        (self.has_own_schema, self.is_tombstone) = (own.is_some(), record.is_tombstone);
+        let schema = own.or(self.reading.origin.schema.as_deref());
         if schema != self.schema {
-            let kind = (is_debezium, is_debezium && !record.is_tombstone);
+            let is_of_key = record.is_tombstone && self.has_own_schema;
+            let kind = (is_debezium, self.reading.envelope == Envelope::Debezium && !is_of_key);
+            let only = only.filter(|_| is_of_key);
             let declared = schema.map(|it| connect::declarations(it, kind, only)).transpose()?;
             (self.schema, self.declared) = (schema, declared.unwrap_or_default());
         }
@@ -216,14 +205,6 @@ impl<'a> Syntax<'a> for Json<'a> {
     fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, &'a str>) -> bool {
         unframed(key).is_ok_and(|it| self.enter(it, fields))
             && wrapping(fields).is_none_or(|(_, payload)| self.enter(payload, fields))
-    }
-
-    fn is_key(&self, key: &'a [u8], value: &'a str) -> bool {
-        let (mut key, mut fields) = (unframed(key).unwrap_or_default(), Vec::new());
-        if self.enter(key, &mut fields) {
-            key = wrapping(&fields).map_or(key, |it| it.1);
-        }
-        key == value || self.string(value).is_some_and(|it| it == key)
     }
 
     fn enter(&self, value: &'a str, fields: &mut Fields<'a, &'a str>) -> bool {
@@ -254,26 +235,21 @@ impl<'a> Syntax<'a> for Json<'a> {
         self.declared.get(name).is_some_and(|it| it.is_array)
     }
 
-    fn is_default(&self, name: &str, value: &'a str) -> bool {
-        let default = self.declared.get(name).and_then(|it| it.default.as_ref());
-        default.is_some_and(|it| serde_json::from_str::<Value>(value).is_ok_and(|own| own == *it))
-    }
-
     fn sent(&self, name: &str, value: &'a str, place: usize) -> Result<Sent<'a>> {
-        let Relation { columns, design, .. } = self.table;
         let logical = self.schema.and_then(|_| self.declared.get(name)?.logical);
-        let of = columns[place].data_type;
+        let of = self.table.columns[place].data_type;
+        self.check_typed(name, value, of)?;
         let has_elements =
-            logical.is_some() || self.reading.is_debezium && matches!(of, ColumnType::Array(_));
+            logical.is_some() || self.reading.is_debezium() && matches!(of, ColumnType::Array(_));
         if !(has_elements && value.starts_with('[')) {
-            let sent = self.scalar(value, logical, (of, columns[design.id_at(place)].data_type))?;
+            let sent = self.scalar(value, logical, of)?;
             return Ok(if self.reading.is_strict { sent } else { as_in_format_4(sent, value, of) });
         }
         let items: Vec<&RawValue> = serde_json::from_str(value).map_err(invalid)?;
         let mut array = Elements::new(of);
         for item in items {
             let (item, of) = (item.get(), array.of());
-            let sent = self.scalar(item, logical, (of, of))?;
+            let sent = self.scalar(item, logical, of)?;
             let is_old = !self.reading.is_strict && of == ColumnType::TimestampTz;
             array.push(if is_old { as_in_format_4(sent, item, of) } else { sent }, self.reading)?;
         }

@@ -26,14 +26,14 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, make_array, new_null_array};
 pub use arrow::datatypes::TimeUnit;
 use tidemark_base::{Code, Error, Result, env};
-use tidemark_catalog::{Column, Kind, Op, Relation, RoughSet, Shape};
+use tidemark_catalog::{Column, Kind, Op, Relation, Shape};
 use tidemark_sql::batch::size_bytes;
 use tidemark_sql::value::{ColumnReader, utf8};
 use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
 pub use self::avro::{AvroSchemas, Renaming, schema_id};
-pub use self::events::{lacks_long_value, lacks_old_key, needs_earlier_row, truncation};
+pub use self::events::{Envelope, NOT_PLAIN, Origin, UNIDENTIFIED, UNTYPED, lacks_long_value, needs_earlier_row, truncation};
 pub use self::places::check_fields_stay;
 use crate::{copy, rows};
 
@@ -57,10 +57,8 @@ pub enum Format {
 /// How records are to be read.
 pub struct Reading {
     pub format: Format,
-    /// Whether each is one of Debezium's change events.
-    pub is_debezium: bool,
-    /// Whether such an event without a schema has its decimals as digits, and not as Base64.
-    pub has_plain_decimals: bool,
+    pub envelope: Envelope,
+    pub origin: Origin,
     /// What a bare number counts, from 1970, if it is for a timestamp.
     pub time_unit: Option<TimeUnit>,
     pub zone: Zone,
@@ -76,13 +74,8 @@ pub struct Record<'a> {
     pub is_tombstone: bool,
     pub key: Option<&'a [u8]>,
     aspect: Aspect<'a>,
-    /// What other records have shown: as in [`tidemark_catalog::Habits`].
-    pub arrays: RoughSet,
+    /// As its partition's [`tidemark_catalog::Habits`] say.
     pub has_binary_key: bool,
-    /// For a tombstone, what its row has had for [`KeyTime::is_local`], if its key may not tell.
-    pub has_local_key: Option<bool>,
-    /// Whether its row has had another key at its origin, and must keep its long values.
-    pub is_moved: bool,
 }
 
 /// What to make of a record whose effect depends on the row before it. Such a one is decoded alone.
@@ -93,22 +86,12 @@ pub enum Aspect<'a> {
     /// The removal of the row in this field of a change event, which gives that row's key.
     KeyIn(&'static str),
     /// An event's new row. These are the values, by column, of the one that it replaces.
-    /// There are none if the table lacks that row, and all are `None` if it has no other that may be meant.
+    /// There are none if the table lacks that row.
     Over(&'a [Option<ArrayRef>]),
     /// A tombstone's key with its quotes.
     Verbatim,
-}
-
-/// The positions of the columns that a record's key names, and their values.
-pub type OriginKey = (Vec<usize>, Vec<ArrayRef>);
-
-/// The numbers that a record has for the `timestamptz` columns of its table's key.
-#[derive(Clone, Copy)]
-pub struct KeyTime {
-    /// Whether a schema has said that they are local times. Otherwise they count as UTC.
-    pub is_local: bool,
-    /// Their sum, before any zone is applied.
-    pub micros: i64,
+    /// Nothing, as it is the tombstone of the delete before it.
+    Spent,
 }
 
 #[derive(Default)]
@@ -119,12 +102,8 @@ pub struct Decoded {
     pub rejects: Vec<(usize, Error)>,
     /// The index of each change event with a new row, and which fields that has.
     pub shapes: Vec<(usize, Arc<Shape>)>,
-    /// The index of each event that may not tell its row's old key, and what else tells that row.
-    pub origin_keys: Vec<(usize, OriginKey)>,
-    /// The index of each plain row or tombstone whose key has numbers for `timestamptz`.
-    pub local_keys: Vec<(usize, KeyTime)>,
-    /// The ids of the text columns for which events have had arrays.
-    pub arrays: RoughSet,
+    /// The index of each record that has a value, and removes a row.
+    pub deletes: Vec<usize>,
     /// How many of the records it covers, and about what their runs take.
     pub count: usize,
     pub bytes: usize,
@@ -137,15 +116,16 @@ impl<'a> Record<'a> {
             is_tombstone: value.is_none(),
             key,
             aspect: Aspect::Plain,
-            arrays: RoughSet::default(),
             has_binary_key: false,
-            has_local_key: None,
-            is_moved: false,
         }
     }
 
     pub fn as_to(self, aspect: Aspect<'a>) -> Self {
         Self { aspect, ..self }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.aspect == Aspect::Spent
     }
 
     /// Whether it is a tombstone whose key is either a JSON string or a text with quotes.
@@ -159,8 +139,8 @@ impl Reading {
     pub fn new(format: Format) -> Self {
         Self {
             format,
-            is_debezium: false,
-            has_plain_decimals: false,
+            envelope: Envelope::Unstated,
+            origin: Origin::default(),
             time_unit: None,
             zone: Zone::UTC,
             is_strict: true,
@@ -182,10 +162,7 @@ impl Reading {
 
     /// Fails if no record could be read into the table.
     pub fn check(&self, table: &Relation) -> Result<()> {
-        if self.is_debezium && table.is_stream() {
-            let message = format!("change events need a primary key on \"{}\"", table.name);
-            return Err(Code::INVALID_PARAMETER.error(message));
-        }
+        self.check_origin(table)?;
         match &self.format {
             Format::Csv { columns, .. } => rows::find_columns(table, columns).map(drop),
             _ => Ok(()),
@@ -195,7 +172,9 @@ impl Reading {
     /// Whether a record tells of a change at its origin, even if that cannot be applied.
     pub fn is_event(&self, schemas: &AvroSchemas, record: &Record) -> bool {
         match self.format {
-            _ if !self.is_debezium || record.is_tombstone => false,
+            _ if !self.is_debezium() => false,
+            _ if record.is_tombstone => record.key.is_some(),
+            _ if self.envelope == Envelope::Flattened => true,
             Format::Avro => schema_id(record.bytes).is_some_and(|id| schemas.may_be_of_events(id)),
             _ => json::is_event(record),
         }
@@ -226,11 +205,12 @@ impl Reading {
     ) -> Result<Decoded> {
         self.check(table)?;
         let is_csv = matches!(self.format, Format::Csv { .. });
-        let kind = |it: &Record| (it.is_bare_key(), is_csv && it.is_tombstone);
+        let kind = |it: &Record| (it.is_spent(), it.is_bare_key(), is_csv && it.is_tombstone);
         let decode = |records: &[Record]| {
             let mut decoded = Decoded { count: records.len(), ..Decoded::default() };
             let (target, some, out) = ((&**table, writer), (records, max_bytes), &mut decoded);
             env::contain(|| match &self.format {
+                _ if records[0].is_spent() => Ok(()),
                 _ if records[0].is_bare_key() => self.remove_keys(target, records, out),
                 Format::Avro => {
                     named::decode((self, avro::Avro::new(self, table, schemas)), target, some, out)
@@ -261,10 +241,14 @@ impl Reading {
         out: &mut Decoded,
     ) -> Result<()> {
         let key = only_key(table)?;
-        let mut keys = ColumnReader::new(table.columns[key].data_type, self.zone);
+        let of = table.columns[key].data_type;
+        let mut keys = ColumnReader::new(of, self.zone);
         for record in records {
+            if self.is_debezium() && (is_printed(record.bytes) || !values::needs_no_schema(of)) {
+                return Err(in_column(&table.columns[key], events::untyped(true)));
+            }
             if record.has_binary_key {
-                return Err(malformed(match values::is_text(table.columns[key].data_type) {
+                return Err(malformed(match values::is_text(of) {
                     true => "the partition's keys are from StringConverter; send them as JSON",
                     false => "the partition's keys are integers in binary; send them as text",
                 }));
@@ -301,15 +285,13 @@ impl Decoded {
     /// Adds what the next records give.
     pub fn append(
         &mut self,
-        Self { runs, rejects, shapes, origin_keys, local_keys, arrays, count, bytes }: Self,
+        Self { runs, rejects, shapes, deletes, count, bytes }: Self,
     ) {
-        self.arrays = self.arrays.union(arrays);
         let first = self.count;
         self.runs.extend(runs);
         self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));
         self.shapes.extend(shapes.into_iter().map(|(at, shape)| (first + at, shape)));
-        self.origin_keys.extend(origin_keys.into_iter().map(|(at, key)| (first + at, key)));
-        self.local_keys.extend(local_keys.into_iter().map(|(at, it)| (first + at, it)));
+        self.deletes.extend(deletes.into_iter().map(|at| first + at));
         (self.count, self.bytes) = (first + count, self.bytes + bytes);
     }
 
@@ -359,6 +341,11 @@ impl Decoded {
         self.runs.extend((rows.num_rows() > 0).then_some((op, rows)));
         Ok(())
     }
+}
+
+/// Whether it is how Kafka Connect's `StringConverter` writes a key with fields, which cannot be read back.
+pub fn is_printed(key: &[u8]) -> bool {
+    key.starts_with(b"Struct{")
 }
 
 /// The column for a tombstone's key that is one value.

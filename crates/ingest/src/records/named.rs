@@ -3,12 +3,11 @@
 use std::borrow::Cow;
 
 use bytes::BytesMut;
-use itertools::Itertools;
-use tidemark_base::release;
 use tidemark_catalog::ColumnType;
 
+use super::events::{local_key, not_plain};
 use super::places::Places;
-use super::values::{Clock, Sent, is_text, micros};
+use super::values::{Clock, Sent};
 use super::*;
 
 pub type Fields<'a, V> = Vec<(Cow<'a, str>, V)>;
@@ -21,8 +20,6 @@ pub trait Syntax<'a> {
     fn open(&mut self, record: &Record<'a>, fields: &mut Fields<'a, Self::Value>) -> Result<()>;
     /// Gives those of its key, and says whether that has any.
     fn open_key(&self, key: &'a [u8], fields: &mut Fields<'a, Self::Value>) -> bool;
-    /// Whether a key without fields is this value.
-    fn is_key(&self, key: &'a [u8], value: Self::Value) -> bool;
     /// Gives the fields of a nested value, and says whether that has any.
     fn enter(&self, value: Self::Value, fields: &mut Fields<'a, Self::Value>) -> bool;
     /// In bytes, as it was sent.
@@ -35,8 +32,6 @@ pub trait Syntax<'a> {
     fn is_placeholder(&self, value: Self::Value) -> bool;
     /// Whether the last record has a schema by which a field that is NULL is otherwise an array.
     fn is_for_arrays(&self, name: &str, value: Self::Value) -> bool;
-    /// Whether it has one by which a field has its default.
-    fn is_default(&self, name: &str, value: Self::Value) -> bool;
     /// Reads a field of the last record, for the column at a position.
     fn sent(&self, name: &str, value: Self::Value, place: usize) -> Result<Sent<'a>>;
 }
@@ -48,15 +43,10 @@ pub(super) struct Rows<'a, S: Syntax<'a>> {
     /// Those of the last record's row.
     pub fields: Fields<'a, S::Value>,
     pub places: Places<'a>,
-    /// What the last event has for [`Decoded::origin_keys`] and [`Decoded::shapes`].
-    pub origin_key: Option<OriginKey>,
+    /// For the fields of the records' keys.
+    pub key_places: Places<'a>,
+    /// What the last event has for [`Decoded::shapes`].
     pub shape: Option<Arc<Shape>>,
-    /// For [`Decoded::local_keys`], of each such number in the last record.
-    local_keys: Vec<KeyTime>,
-    /// For [`Decoded::arrays`].
-    arrays: RoughSet,
-    /// Whether a record may be a change event without its envelope, and can have its row read back.
-    may_be_flattened: bool,
     columns: Vec<Filling>,
     /// What each row does.
     removes: Vec<bool>,
@@ -87,42 +77,24 @@ pub fn decode<'a>(
         reader.reserve(records.len());
         Filling { reader, count: 0, absent: Vec::new(), kept: None }
     };
-    let (fields, removes, text, bytes, origin_key, shape, arrays) = Default::default();
+    let (fields, removes, text, bytes, shape) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
-    let places = Places::new(table, reading.is_strict);
-    let mut rows = Rows {
-        reading,
-        table,
-        syntax,
-        fields,
-        places,
-        origin_key,
-        shape,
-        local_keys: Vec::new(),
-        arrays,
-        may_be_flattened: !table.is_stream() && release::in_force() >= 5,
-        columns,
-        removes,
-        text,
-        bytes,
-    };
+    let [places, key_places] = [(); 2].map(|()| Places::new(table, reading.is_strict));
+    let mut rows = Rows { reading, table, syntax, fields, places, key_places, shape, columns, removes, text, bytes };
     for (index, record) in records.iter().enumerate() {
         let outcome = rows.push(record);
         out.shapes.extend(rows.shape.take().map(|it| (index, it)));
-        out.origin_keys.extend(rows.origin_key.take().map(|it| (index, it)));
-        let sum = rows.local_keys.iter().fold(0i64, |sum, it| sum.wrapping_add(it.micros));
-        let is_local = rows.local_keys.drain(..).map(|it| it.is_local).all_equal_value().ok();
-        out.local_keys.extend(is_local.map(|is_local| (index, KeyTime { is_local, micros: sum })));
         if let Err(error) = outcome {
             rows.columns.iter_mut().for_each(|column| column.truncate(rows.removes.len()));
             out.rejects.push((index, error));
+        } else if rows.removes.last() == Some(&true) && !record.is_tombstone {
+            out.deletes.push(index);
         }
         if rows.bytes > max_bytes {
             out.count = index + 1;
             break;
         }
     }
-    out.arrays = rows.arrays;
     let arrays = rows.columns.into_iter().enumerate().map(|(index, mut own)| {
         let sent = own.kept.unwrap_or_else(|| own.reader.finish());
         rows::with_defaults((table, index), sent, &own.absent, writer)
@@ -135,17 +107,6 @@ pub fn decode<'a>(
         first += run.len();
     }
     Ok(())
-}
-
-/// A time's unit and count, if it is sent as a number, and whether it is a local time.
-fn counted_time(sent: &Sent, reading: &Reading) -> Option<(TimeUnit, i64, bool)> {
-    match sent {
-        Sent::Time(Clock::Local(unit), count) => Some((*unit, *count, true)),
-        Sent::Time(Clock::Instant(unit), count) => Some((*unit, *count, false)),
-        Sent::Integer(count) => Some((reading.time_unit?, *count, false)),
-        Sent::Number(digits) => Some((reading.time_unit?, digits.parse().ok()?, false)),
-        _ => None,
-    }
 }
 
 impl Filling {
@@ -161,69 +122,45 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
         // Only a keyed table has a use for a tombstone.
         self.table.is_stream().then(|| record.value()).transpose()?;
         self.syntax.open(record, &mut self.fields)?;
-        let (mut op, lacks_old_row) = match record.is_tombstone {
-            true => (Op::Remove, false),
-            false if self.reading.is_debezium => self.enter_event(record)?,
-            false if record.aspect == Aspect::KeyIn("after") => (Op::Remove, false),
-            false => (Op::Insert, false),
+        let (op, lacks_old_row) = match self.reading.envelope {
+            _ if record.is_tombstone => (Op::Remove, false),
+            Envelope::None | Envelope::Unstated => (Op::Insert, false),
+            Envelope::Debezium => self.enter_event(record)?,
+            Envelope::Flattened => self.enter_flattened(record)?,
         };
         self.places.find(&self.fields)?;
-        if self.may_be_flattened && !self.reading.is_debezium && self.is_rewritten_delete(record)? {
-            op = Op::Remove;
+        let is_debezium = self.reading.is_debezium();
+        let is_in_doubt = self.reading.is_in_doubt(self.table);
+        if is_in_doubt && self.is_rewritten_delete() {
+            return Err(not_plain("a true __deleted"));
         }
-        // Without an envelope or a row to keep a long value from, a record is saved as it was sent.
-        let is_as_sent =
-            record.aspect == Aspect::Over(&[]) && !(record.is_moved && self.has_tables_key(record));
         let (table, row, mut filled) = (self.table, self.removes.len(), 0);
         for ((name, value), place) in self.fields.iter().zip(&self.places.columns) {
             let Some(place) = place.filter(|it| is_needed(table, op, *it)) else { continue };
             let (own, column) = (&mut self.columns[place], &table.columns[place]);
             (own.count, filled) = (row + 1, filled + 1);
-            let may_be_kept = || {
-                self.reading.is_debezium
-                    || self.may_be_flattened && !is_needed(table, Op::Remove, place) && !is_as_sent
-            };
-            if may_be_kept() && self.syntax.is_placeholder(*value) {
+            let is_key = || is_needed(table, Op::Remove, place);
+            if (is_debezium || is_in_doubt && !is_key()) && self.syntax.is_placeholder(*value) {
+                if is_in_doubt {
+                    return Err(not_plain("Debezium's placeholder for a long value"));
+                }
                 own.kept = Some(record.kept(place)?);
                 continue;
             }
             let locate = |error| in_column(column, error);
-            let mut sent = self.syntax.sent(name, *value, place).map_err(locate)?;
-            if column.data_type == ColumnType::TimestampTz
-                && self.may_be_flattened
-                && !self.reading.is_debezium
-                && self.reading.zone != Zone::UTC
-                && is_needed(table, Op::Remove, place)
-                && let Some((unit, count, is_local)) = counted_time(&sent, self.reading)
-            {
-                // Only one of a record's key and value may have a schema.
-                match record.has_local_key {
-                    Some(true) if !is_local => sent = Sent::Time(Clock::Local(unit), count),
-                    Some(false) if is_local => sent = Sent::Time(Clock::Instant(unit), count),
-                    _ => self
-                        .local_keys
-                        .extend(micros(count, unit).map(|micros| KeyTime { is_local, micros })),
-                }
-            }
-            let id = || table.design.id_at(place) as u64;
-            let may_be_array = || match column.data_type {
-                of if is_text(of) => {
-                    record.arrays.may_have(id()) || self.syntax.is_for_arrays(name, *value)
-                }
-                of => of.is_json() || matches!(of, ColumnType::Array(_)),
-            };
+            let sent = self.syntax.sent(name, *value, place).map_err(locate)?;
             match &sent {
-                Sent::Null if lacks_old_row && may_be_array() => {
+                Sent::Null if lacks_old_row && self.syntax.is_for_arrays(name, *value) => {
                     let lengths = self.fields.iter().map(|it| self.syntax.length(it.1));
                     record.check_null_is_meant((column, place), lengths)?
                 }
-                Sent::Json(text)
-                    if self.reading.is_debezium
-                        && is_text(column.data_type)
-                        && text.starts_with('[') =>
+                Sent::Time(Clock::Local(_), _)
+                    if !is_debezium
+                        && is_key()
+                        && column.data_type == ColumnType::TimestampTz
+                        && self.reading.zone != Zone::UTC =>
                 {
-                    self.arrays.add(id());
-                    self.bytes += text.len()
+                    return Err(local_key());
                 }
                 Sent::Json(text) | Sent::Number(text) | Sent::Text(text) => {
                     self.bytes += text.len()
@@ -238,7 +175,7 @@ impl<'a, S: Syntax<'a>> Rows<'a, S> {
             return Err(Code::UNDEFINED_COLUMN.error(message));
         }
         // A plain source of format 4 may rely on a default there.
-        if record.is_tombstone && (self.reading.is_strict || self.reading.is_debezium) {
+        if record.is_tombstone && (self.reading.is_strict || is_debezium) {
             let is_absent =
                 |at: &usize| self.columns[*at].count == row && is_needed(table, op, *at);
             if let Some(at) = (0..table.columns.len()).find(is_absent) {

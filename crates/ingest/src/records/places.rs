@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use tidemark_base::{Code, Result, stable_hash};
-use tidemark_catalog::{Relation, Shape};
+use tidemark_catalog::{Kind, Relation, Shape};
 
 use super::in_column;
 use crate::names::Difference;
@@ -120,6 +120,12 @@ impl<'a> Places<'a> {
         }
         (self.fields, self.columns, self.shape) = (fields.cloned().collect(), found, None);
         Ok(())
+    }
+
+    /// Whether these fields fill all columns of the table's key.
+    pub fn have_key<V>(&mut self, fields: &[(Cow<'a, str>, V)]) -> bool {
+        let Kind::Keyed { primary_key } = &self.table.kind else { return false };
+        self.find(fields).is_ok() && primary_key.iter().all(|at| self.columns.contains(&Some(*at)))
     }
 
     /// That of the fields which were found last.

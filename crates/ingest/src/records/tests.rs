@@ -16,6 +16,16 @@ fn table(kind: Kind) -> Arc<Relation> {
     Arc::new(Relation::new("t", columns, kind))
 }
 
+fn debezium(format: Format) -> Reading {
+    Reading { envelope: Envelope::Debezium, ..Reading::new(format) }
+}
+
+/// The same for records without keys.
+fn debezium_by_meter(format: Format) -> Reading {
+    let origin = Origin { key: Some(vec!["meter_id".into()]), ..Origin::default() };
+    Reading { origin, ..debezium(format) }
+}
+
 fn schemas_of(all: impl IntoIterator<Item = serde_json::Value>) -> AvroSchemas {
     let mut schemas = AvroSchemas::default();
     (1..).zip(all).for_each(|(id, it)| schemas.add((id, &it), &[], &Reading::new(Format::Avro)));
@@ -28,7 +38,7 @@ fn value(bytes: &(impl AsRef<[u8]> + ?Sized)) -> Record<'_> {
 
 /// Checks each record's row or SQLSTATE, which must be the same among any of its neighbours.
 fn check(reading: &Reading, schemas: &AvroSchemas, cases: &[(Record, &str)]) {
-    let table = table(match reading.is_debezium {
+    let table = table(match reading.is_debezium() {
         true => Kind::Keyed { primary_key: vec![0] },
         false => Kind::Stream { shard_by: None },
     });
@@ -115,10 +125,12 @@ fn change_events_keep_their_order_and_their_types() {
     let typed =
         json!({"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event});
     let (event, typed) = (event.to_string(), typed.to_string());
+    let own = ["meter_id", "kwh", "note"].map(|name| json!({"field": name}));
+    let schema = json!({"fields": [{"field": "after", "fields": own}]}).to_string();
     let cases = [
         (value(r#"{"op":"r","before":null,"after":{"meter_id":1,"kwh":2.5}}"#), "1||2.50|"),
         (value(&typed), "1|1970-01-01T00:00:01Z|-26588.24|"),
-        (value(&event), "22000"),
+        (value(&event), "55K08"),
         (value(r#"{"op":"d","before":{"meter_id":1,"kwh":"?"},"after":null}"#), "-1"),
         (Record::new(Some(br#"{"meter_id":1}"#), None), "-1"),
         (Record::new(Some(b"17"), None), "-17"),
@@ -132,11 +144,9 @@ fn change_events_keep_their_order_and_their_types() {
         ),
         (value(r#"{"op":"c","after":{"meter_id":1}}"#), "1|||"),
     ];
-    check(
-        &Reading { is_debezium: true, ..Reading::new(Format::Json) },
-        &AvroSchemas::default(),
-        &cases,
-    );
+    let mut reading = debezium_by_meter(Format::Json);
+    reading.origin.schema = Some(schema);
+    check(&reading, &AvroSchemas::default(), &cases);
 }
 
 #[test]
@@ -178,7 +188,7 @@ fn avro_follows_each_records_schema_and_never_joins_two() {
         (value(b"\0\0\0\0\x03\0\0\x02u"), "22000"),
         (Record::new(Some(b"\0\0\0\0\x01\x04\0"), None), "-2"),
     ];
-    check(&Reading { is_debezium: true, ..Reading::new(Format::Avro) }, &schemas, &events);
+    check(&debezium_by_meter(Format::Avro), &schemas, &events);
 }
 
 #[test]
@@ -220,7 +230,7 @@ fn an_avro_update_that_lacks_a_value_or_changes_its_key_needs_the_earlier_row() 
         ),
         (json!({"type": "map", "values": "string"}), [&[2][..], mark, mark, &[0]].concat()),
     ];
-    let reading = Reading { is_debezium: true, ..Reading::new(Format::Avro) };
+    let reading = debezium_by_meter(Format::Avro);
     let (table, writer) = (
         table(Kind::Keyed { primary_key: vec![0] }),
         Writer::new(Default::default(), Zone::UTC, ""),

@@ -70,7 +70,7 @@ impl Sent<'_> {
         use ColumnType::{Date, Timestamp, TimestampTz};
         match &self {
             Self::Text(own)
-                if reading.is_debezium && matches!(of, Date | Timestamp | TimestampTz) =>
+                if reading.is_debezium() && matches!(of, Date | Timestamp | TimestampTz) =>
             {
                 connect::with_era(own).map_or(self, |it| Self::Text(it.into()))
             }
@@ -229,6 +229,11 @@ pub fn is_text(of: ColumnType) -> bool {
 
 fn is_integer(of: ColumnType) -> bool {
     matches!(of, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
+}
+
+/// Whether Debezium has only one form for a value of this type.
+pub fn needs_no_schema(of: ColumnType) -> bool {
+    is_text(of) || is_integer(of) || matches!(of, ColumnType::Boolean | ColumnType::Uuid)
 }
 
 pub fn is_number(of: ColumnType) -> bool {

@@ -3,10 +3,11 @@
 use serde_json::{Value, json};
 
 use crate::broker::{BROKER, Topic};
+use crate::events::{EVENTS, typed};
 use crate::*;
 
 async fn send(topic: &Topic, records: impl IntoIterator<Item = Value>) {
-    topic.send(records.into_iter().map(|it| topic.record(it.to_string()))).await
+    topic.send(records.into_iter().map(|it| topic.record(typed(&it)))).await
 }
 
 #[tokio::test]
@@ -62,7 +63,7 @@ async fn a_column_that_the_origin_renames_stops_a_source_and_one_that_comes_or_g
     let _broker = BROKER.read().await;
     let (mut cluster, topic) = (one_node().await, Topic::new(1).await);
     let table = "CREATE TABLE t (id int PRIMARY KEY, kwh int DEFAULT 0, volts int)";
-    run(&cluster, &[table, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    run(&cluster, &[table, &topic.source(EVENTS)]).await;
     let event = |row| json!({"op": "c", "after": row});
     let rows = [
         json!({"id": 1, "volts": 1}),

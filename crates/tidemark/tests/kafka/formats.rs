@@ -9,6 +9,7 @@ use krafka::Record;
 use serde_json::json;
 
 use crate::broker::{BROKER, Topic};
+use crate::events::{EVENTS, typed};
 use crate::*;
 
 #[tokio::test]
@@ -81,18 +82,18 @@ async fn change_events_keep_a_keyed_table_in_step() {
     let (cluster, topic) = (one_node().await, Topic::new(3).await);
     let table = "CREATE TABLE t (id int PRIMARY KEY, n numeric NOT NULL, note text NOT NULL)";
     let view = "CREATE MATERIALIZED VIEW v AS SELECT id, sum(n) FROM t GROUP BY 1";
-    run(&cluster, &[table, view, &topic.source("format = 'json', envelope = 'debezium'")]).await;
+    run(&cluster, &[table, view, &topic.source(EVENTS)]).await;
     let (mut random, mut model) = (fastrand::Rng::with_seed(1), std::collections::BTreeMap::new());
     for _ in 0..4 {
         let event = |n| {
             let id = random.i32(0..40);
             let record = match random.u8(0..4) {
-                0 => topic.record(json!({"op": "d", "before": {"id": id}}).to_string()),
+                0 => topic.record(typed(&json!({"op": "d", "before": {"id": id}}))),
                 1 => Record::tombstone(&topic.name, json!({"id": id}).to_string()),
                 _ => {
                     model.insert(id, n);
                     let event = json!({"op": "u", "after": {"id": id, "n": n, "note": ""}});
-                    return topic.record(event.to_string()).partition(id % 3);
+                    return topic.record(typed(&event)).partition(id % 3);
                 }
             };
             model.remove(&id);
@@ -288,35 +289,6 @@ async fn a_key_in_binary_is_not_taken_for_its_digits() {
 
 #[tokio::test]
 #[ignore = "needs Kafka"]
-async fn a_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_schema() {
-    let (_broker, cluster) = (BROKER.read().await, one_node().await);
-    let ts = json!({"field": "ts", "type": "int64", "name": "io.debezium.time.MicroTimestamp"});
-    let text = |n: i64, has_schema| {
-        let row = json!({"ts": 1_801_396_800_000_000 + n * 3_600_000_000, "n": n});
-        let wrapped = json!({"schema": {"type": "struct", "fields": [ts]}, "payload": row});
-        if has_schema { wrapped } else { row }.to_string()
-    };
-    for (in_key, in_value) in itertools::iproduct!([false, true], [false, true]) {
-        let topic = Topic::new(1).await;
-        let row = |n| topic.record(text(n, in_value)).key(text(n, in_key));
-        let tombstone = |n| topic.record("null").key(text(n, in_key));
-        topic.send((1..=6).map(row).chain([tombstone(2)])).await;
-        let source = topic.source("format = 'json', time_unit = 'us', time_zone = 'Europe/Oslo'");
-        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
-        catch_up(&cluster).await;
-        // A new reader knows the rows only by what was saved with the offset.
-        run(&cluster, &["ALTER SOURCE s SET (time_zone = 'Europe/Paris')"]).await;
-        topic.send([tombstone(5)]).await;
-        catch_up(&cluster).await;
-        let sql = "SELECT n, extract(hour FROM ts AT TIME ZONE 'UTC')::int FROM t ORDER BY 1";
-        let rows = [1, 3, 4, 6].map(|n| format!("{n} {}", 12 + n - i32::from(in_value)));
-        assert_eq!(answer(&cluster, sql).await, rows, "{in_key} {in_value}");
-        run(&cluster, &["DROP TABLE t CASCADE"]).await;
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs Kafka"]
 async fn a_key_that_connect_has_printed_is_not_taken_for_a_text() {
     let (_broker, cluster, topic) = (BROKER.read().await, one_node().await, Topic::new(1).await);
     let row = |key, id| topic.record(json!({"id": id}).to_string()).key(key);
@@ -331,72 +303,3 @@ async fn a_key_that_connect_has_printed_is_not_taken_for_a_text() {
     assert_eq!(answer(&cluster, sql).await, ["a 4 t"]);
 }
 
-#[tokio::test]
-#[ignore = "needs Kafka"]
-async fn a_tombstone_is_read_by_itself_unless_a_row_has_had_its_time_otherwise_than_its_key() {
-    let (_broker, cluster) = (BROKER.read().await, one_node().await);
-    let [local, instant] =
-        ["io.debezium.time.MicroTimestamp", "org.apache.kafka.connect.data.Timestamp"];
-    let text = |n: i64, name: &str| {
-        let millis = 1_801_396_800_000 + n * 3_600_000;
-        let row = json!({"ts": if name == instant { millis } else { 1000 * millis }, "n": n});
-        let fields = [json!({"field": "ts", "type": "int64", "name": name})];
-        let wrapped = json!({"schema": {"type": "struct", "fields": fields}, "payload": row});
-        if name.is_empty() { row } else { wrapped }.to_string()
-    };
-    // The forms of key and value: of an earlier producer, of the one that deletes, and of a later one.
-    for forms in [
-        [(local, local), (local, local), ("", "")],
-        [("", ""), ("", ""), (local, local)],
-        [("", local), ("", ""), ("", "")],
-        [("", local), ("", local), (local, local)],
-        [(local, instant); 3],
-        [(instant, local); 3],
-    ] {
-        let topic = Topic::new(1).await;
-        let row =
-            |(n, by): (_, usize)| topic.record(text(n, forms[by].1)).key(text(n, forms[by].0));
-        let rows = [(-5, 0), (1, 1), (2, 1), (3, 1), (9, 2)].map(row);
-        topic.send(rows.into_iter().chain([topic.record("null").key(text(2, forms[1].0))])).await;
-        let source = topic.source("format = 'json', time_unit = 'us', time_zone = 'Europe/Oslo'");
-        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
-        catch_up(&cluster).await;
-        let left = answer(&cluster, "SELECT n FROM t ORDER BY 1").await;
-        assert_eq!(left, ["-5", "1", "3", "9"], "{forms:?}");
-        run(&cluster, &["DROP TABLE t CASCADE"]).await;
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs Kafka"]
-async fn an_avro_tombstone_deletes_its_own_hour_whichever_of_key_and_value_has_a_plain_long() {
-    let (_broker, cluster) = (BROKER.read().await, one_node().await);
-    let schema = |of| {
-        let fields = [json!({"name": "ts", "type": of}), json!({"name": "n", "type": "int"})];
-        json!({"name": "r", "type": "record", "fields": fields})
-    };
-    let local = json!({"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"});
-    let instant = json!({"type": "long", "logicalType": "timestamp-micros"});
-    let options = versions::registry([json!("long"), local, instant].map(schema).into()).await;
-    let bytes = |n: u8, id: u8| {
-        // Twice the time, in eight groups of seven bits.
-        let zigzag = 2 * (1_801_396_800_000_000 + u64::from(n) * 3_600_000_000);
-        let ts = (0..8).map(|at| (zigzag >> (7 * at)) as u8 & 0x7f | u8::from(at < 7) << 7);
-        Vec::from_iter([0, 0, 0, 0, id].into_iter().chain(ts).chain([2 * n]))
-    };
-    for (in_key, in_value) in itertools::iproduct!(1..=3, 1..=3) {
-        let topic = Topic::new(1).await;
-        let row = |n| topic.record(bytes(n, in_value)).key(bytes(n, in_key));
-        let mut tombstone = row(2);
-        tombstone.value = None;
-        topic.send((1..=3).map(row).chain([tombstone])).await;
-        let source =
-            topic.source(&format!("{options}, time_unit = 'us', time_zone = 'Europe/Oslo'"));
-        run(&cluster, &["CREATE TABLE t (ts timestamptz PRIMARY KEY, n int)", &source]).await;
-        catch_up(&cluster).await;
-        let sql = "SELECT n, extract(hour FROM ts AT TIME ZONE 'UTC')::int FROM t ORDER BY 1";
-        let rows = [1, 3].map(|n| format!("{n} {}", 12 + n - i32::from(in_value == 2)));
-        assert_eq!(answer(&cluster, sql).await, rows, "{in_key} {in_value}");
-        run(&cluster, &["DROP TABLE t CASCADE"]).await;
-    }
-}

@@ -5,6 +5,7 @@
 //! ```
 
 mod broker;
+mod declarations;
 mod elections;
 mod events;
 mod expiry;

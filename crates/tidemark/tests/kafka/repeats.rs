@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 
 use crate::broker::{BROKER, Topic};
-use crate::events::MARK;
+use crate::events::{MARK, typed};
 use crate::versions::registry;
 use crate::*;
 
@@ -22,7 +22,7 @@ async fn send(topic: &Topic, events: &[Event]) {
             (if op == "d" { "before" } else { "after" }, json!({"id": id, "n": lsn, "note": note}));
         let event =
             json!({"op": op, side: row, "source": {"lsn": lsn}, "ts_ms": fastrand::u32(..)});
-        topic.record(event.to_string()).key(json!({"id": id}).to_string())
+        topic.record(typed(&event)).key(json!({"id": id}).to_string())
     };
     topic.send(events.iter().map(record)).await
 }
@@ -95,7 +95,7 @@ async fn an_avro_update_is_known_by_its_position_too() {
         field("source", record("S", json!([field("lsn", json!(["null", "long"]))]))),
         field("op", json!("string")),
     ]);
-    let options = registry(vec![record("E", fields)]).await + ", envelope = 'debezium'";
+    let options = registry(vec![record("E", fields)]).await + ", envelope = 'debezium', origin_key = 'id'";
     let event = |(op, lsn): (u8, u8)| {
         let note = if op == b'u' { MARK } else { "long" };
         let row = [&[2, 2, 2 * note.len() as u8], note.as_bytes()].concat();

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use serde_json::{Value, json};
 
 use crate::broker::{BROKER, Topic};
-use crate::events::MARK;
+use crate::events::{EVENTS, FLATTENED, MARK, typed};
 use crate::*;
 
 #[tokio::test]
@@ -15,12 +15,12 @@ async fn a_source_and_clients_that_keep_changing_its_rows_all_go_on() {
     let (_broker, cluster) = (BROKER.read().await, one_node().await);
     let forms: [fn(Value) -> Value; _] = [|row| row, |row| json!({"op": "u", "after": row})];
     for (options, form) in
-        ["format = 'json'", "format = 'json', envelope = 'debezium'"].iter().zip(forms)
+        [FLATTENED, EVENTS].iter().zip(forms)
     {
         let topic = Topic::new(2).await;
         let record = |id: i32| {
             topic
-                .record(form(json!({"id": id, "n": 1, "note": MARK})).to_string())
+                .record(typed(&form(json!({"id": id, "n": 1, "note": MARK}))))
                 .partition(id % 2)
         };
         topic.send((0..2000).map(record)).await;

@@ -43,13 +43,6 @@ impl AvroSchemas {
         matches!(&schema[schema.root].form, Form::Record(all) if all.iter().any(|it| it.name == "op"))
     }
 
-    /// Whether a record's value has Debezium's placeholder in any field.
-    pub fn has_placeholder(&self, value: &[u8]) -> bool {
-        let mut fields = Vec::new();
-        self.unframed(value).and_then(|it| it.split(&mut fields)).is_ok()
-            && fields.iter().any(|it| it.1.is_placeholder())
-    }
-
     fn unframed<'a>(&'a self, bytes: &'a [u8]) -> Result<Value<'a>> {
         let id = schema_id(bytes);
         let id = id.ok_or_else(|| malformed("the record does not begin with a schema's id"))?;
@@ -69,7 +62,7 @@ impl AvroSchemas {
         references: &[(String, serde_json::Value)],
         reading: &Reading,
     ) {
-        self.0.insert(id, Schema::new(schema, references, reading.is_debezium).map(Arc::new));
+        self.0.insert(id, Schema::new(schema, references, reading.is_debezium()).map(Arc::new));
     }
 }
 
@@ -171,19 +164,6 @@ impl<'a> Syntax<'a> for Avro<'a> {
         self.schemas.unframed(key).is_ok_and(|it| self.enter(it, fields))
     }
 
-    fn is_key(&self, key: &'a [u8], value: Value<'a>) -> bool {
-        match self.schemas.unframed(key) {
-            Ok(key) => {
-                Value::next(key.schema, key.of, &mut key.input()).is_ok_and(|it| it == value)
-            }
-            Err(_) => match value.input().read(value.of, 0) {
-                Ok(Sent::Text(text)) => text.as_bytes() == key,
-                Ok(Sent::Integer(number)) => number.to_string().as_bytes() == key,
-                _ => false,
-            },
-        }
-    }
-
     fn enter(&self, value: Value<'a>, fields: &mut Fields<'a, Value<'a>>) -> bool {
         value.is_record() && value.split(fields).is_ok()
     }
@@ -223,24 +203,6 @@ impl<'a> Syntax<'a> for Avro<'a> {
         field.is_some_and(
             |it| matches!(&schema[it.of].form, Form::Union(all) if all.iter().any(is_array)),
         )
-    }
-
-    fn is_default(&self, _: &str, value: Value<'a>) -> bool {
-        let Some(Field { default, .. }) = value.field else { return false };
-        if let (Form::Bytes, Some(text)) = (&value.schema[value.of].form, default.as_str()) {
-            return value
-                .input()
-                .bytes()
-                .is_ok_and(|it| it.iter().map(|it| char::from(*it)).eq(text.chars()));
-        }
-        match value.input().untyped().read(value.of, 0) {
-            Ok(Sent::Boolean(own)) => *default == own,
-            Ok(Sent::Integer(own)) => *default == own,
-            Ok(Sent::Real(own)) => default.as_f64().is_some_and(|it| it as f32 == own),
-            Ok(Sent::Double(own)) => *default == own,
-            Ok(Sent::Text(own)) => *default == *own,
-            _ => false,
-        }
     }
 
     fn sent(&self, _: &str, value: Value<'a>, place: usize) -> Result<Sent<'a>> {

@@ -27,8 +27,6 @@ pub struct Field {
     pub name: String,
     pub of: usize,
     pub aliases: Vec<String>,
-    /// Null if it has none.
-    pub default: Value,
 }
 
 pub enum Form {
@@ -155,7 +153,7 @@ impl Parser<'_> {
                 let field = |it: &Value| {
                     let (name, of) = (text(&it["name"])?, self.parse(&it["type"], space)?);
                     let aliases = aliases(it).map(String::from).collect();
-                    Some(Field { name, of, aliases, default: it["default"].clone() })
+                    Some(Field { name, of, aliases })
                 };
                 Form::Record(fields(of).map(field).collect::<Option<_>>()?)
             }

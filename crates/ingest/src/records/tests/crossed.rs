@@ -184,6 +184,11 @@ fn json_row(table: &Relation, record: &Value) -> Result<Vec<(usize, String)>> {
     )
 }
 
+/// The event that creates a row, with a schema that names no type.
+fn created(row: Value) -> String {
+    json!({"schema": {}, "payload": {"op": "c", "after": row}}).to_string()
+}
+
 fn stream(names: &[&str], of: ColumnType) -> Relation {
     let columns = names.iter().map(|it| Column::new(*it, of, true));
     Relation::new("t", columns.collect(), Kind::Stream { shard_by: None })
@@ -236,7 +241,8 @@ fn a_value_is_what_copy_gives_for_its_text_however_it_comes() {
             let table = steps.into_iter().fold(table, |table, it| table.altered(it).unwrap());
             for (format, schemas, bytes) in encodings(&forms, name, is_debezium) {
                 let (zone, time_unit) = (oslo(), Some(TimeUnit::Millisecond));
-                let reading = Reading { is_debezium, zone, time_unit, ..Reading::new(format) };
+                let reading = if is_debezium { debezium(format) } else { Reading::new(format) };
+let reading = Reading { zone, time_unit, ..reading };
                 let found = row_of(&table, (&reading, &schemas), &bytes);
                 wrong.extend((found != expected).then(|| format!("{text} as {of}: {found:?}")));
             }
@@ -309,32 +315,6 @@ fn a_field_fills_the_closest_column_or_is_refused() {
 }
 
 #[test]
-fn an_event_without_a_schema_puts_no_time_into_1970_by_mistake() {
-    let time_unit = Some(TimeUnit::Microsecond);
-    let reading = Reading { is_debezium: true, time_unit, ..Reading::new(Format::Json) };
-    for (first, sent, expected) in [
-        (Date, json!(20819), Ok("2027-01-01 00:00:00")),
-        (Date, json!(1_798_846_200_000_000i64), Ok("2027-01-01 23:30:00")),
-        (Timestamp, json!(1_798_846_200_000i64), Err(Code::INVALID_DATETIME)),
-        (Timestamp, json!(20819), Err(Code::INVALID_DATETIME)),
-        (Timestamp, json!(1_000_000), Ok("1970-01-01 00:00:01")),
-        (Timestamp, json!(9_223_372_036_825_200_000i64), Ok("infinity")),
-        (Double, json!("NaN"), Ok("NaN")),
-        (Time, json!("00:02:00Z"), Ok("00:02:00")),
-        (Array(Element::Date), json!([20819]), Ok("{2027-01-01}")),
-        (Array(Element::Numeric), json!(["1234"]), Err(Code::DATA_EXCEPTION)),
-        (Array(Element::Interval), json!([5_000_000]), Err(Code::INVALID_DATETIME)),
-    ] {
-        let columns = vec![Column::new("id", Int, false), Column::new("v", first, true)];
-        let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
-        let table = table.altered(Alteration::Widen(1, Timestamp)).unwrap_or(table);
-        let event = json!({"op": "c", "after": {"id": 1, "v": sent}}).to_string();
-        let found = row_of(&table, (&reading, &AvroSchemas::default()), event.as_bytes());
-        assert_eq!(found.as_ref().map(|it| &*it[1].1).map_err(|it| it.code), expected, "{event}");
-    }
-}
-
-#[test]
 fn avro_resolves_a_name_in_its_namespace_and_refuses_what_no_schema_allows() {
     let place = |name: &str, [one, other]: [&str; 2]| {
         (name.to_owned(), record(name, &[(one, json!("int")), (other, json!("int"))]))
@@ -380,6 +360,7 @@ fn a_tombstones_key_may_be_one_value_of_any_type() {
             let reading = Reading {
                 zone: oslo(),
                 time_unit: Some(TimeUnit::Millisecond),
+                envelope: Envelope::Flattened,
                 ..Reading::new(format)
             };
             let tombstone = [Record::new(Some(&key), None)];
@@ -451,50 +432,19 @@ fn a_tombstone_gets_no_part_of_its_key_from_a_default() {
     let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0, 1] });
     let table = Arc::new(table.altered(Alteration::SetDefault(1, Some("1".into()))).unwrap());
     let writer = Writer::new(Default::default(), oslo(), "");
-    for (is_strict, is_debezium) in iproduct!([false, true], [false, true]) {
-        let reading = Reading { is_strict, is_debezium, ..Reading::new(Format::Json) };
+    for (is_strict, envelope) in iproduct!([false, true], [Envelope::Unstated, Envelope::Debezium]) {
+        let reading = Reading { is_strict, envelope, ..Reading::new(Format::Json) };
         let tombstone = [Record::new(Some(br#"{"id":1}"#), None)];
         let decoded =
             reading.decode((&table, &writer), &AvroSchemas::default(), &tombstone, usize::MAX);
-        assert_eq!(decoded.unwrap().runs.is_empty(), is_strict || is_debezium);
-    }
-}
-
-#[test]
-fn a_key_that_was_chosen_for_the_topic_puts_no_update_in_doubt() {
-    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
-    let target = (
-        &table(Kind::Keyed { primary_key: vec![0] }),
-        &Writer::new(Default::default(), oslo(), ""),
-    );
-    let event =
-        Record::new(Some(br#"{"note":"a"}"#), Some(br#"{"op":"u","after":{"meter_id":1}}"#));
-    let decoded = reading.decode(target, &AvroSchemas::default(), &[event], usize::MAX).unwrap();
-    assert_eq!((decoded.runs.len(), decoded.rejects), (1, vec![]));
-}
-
-#[test]
-fn a_time_of_an_event_without_a_schema_is_in_the_sources_zone() {
-    let columns = vec![Column::new("id", Int, false), Column::new("v", TimestampTz, true)];
-    let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
-    for (is_strict, expected) in
-        [(true, "1970-01-01 00:00:00+01"), (false, "1970-01-01 01:00:00+01")]
-    {
-        let (time_unit, zone) = (Some(TimeUnit::Microsecond), oslo());
-        let reading =
-            Reading { is_debezium: true, is_strict, time_unit, zone, ..Reading::new(Format::Json) };
-        let event = br#"{"op": "c", "after": {"id": 1, "v": 0}}"#;
-        assert_eq!(
-            row_of(&table, (&reading, &AvroSchemas::default()), event).unwrap()[1].1,
-            expected
-        );
+        assert_eq!(decoded.unwrap().runs.is_empty(), is_strict || reading.is_debezium());
     }
 }
 
 #[test]
 fn a_renamed_field_is_seen_across_any_alter_and_no_other_change_is_taken_for_one() {
     use Alteration::*;
-    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let reading = debezium(Format::Json);
     let writer = Writer::new(Default::default(), oslo(), "");
     let alters = [
         None,
@@ -531,7 +481,7 @@ fn a_renamed_field_is_seen_across_any_alter_and_no_other_change_is_taken_for_one
         let found = [(before, "kwh meterNo note"), (after, fields)].map(|(table, fields)| {
             let names = fields.split(' ').chain(["id"]).chain(others.iter().map(|it| &**it));
             let event =
-                json!({"op": "c", "after": Value::from_iter(names.map(|it| (it, 1)))}).to_string();
+                created(Value::from_iter(names.map(|it| (it, 1))));
             let target = (&Arc::new(table), &writer);
             let decoded =
                 reading.decode(target, &AvroSchemas::default(), &[value(&event)], usize::MAX);
@@ -573,7 +523,7 @@ fn avros_bytes_are_no_number_and_a_nested_uuid_is_one() {
 
 #[test]
 fn debeziums_years_are_those_of_iso_8601() {
-    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
+    let reading = debezium(Format::Json);
     let mut wrong = Vec::new();
     for (sent, of, text) in [
         ("-0043-03-15T12:00:00.000000Z", TimestampTz, "0044-03-15 12:00Z BC"),
@@ -589,7 +539,7 @@ fn debeziums_years_are_those_of_iso_8601() {
         for (sent, of, text) in [(json!(sent), of, text.into()), listed] {
             let columns = vec![Column::new("id", Int, false), Column::new("v", of, true)];
             let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
-            let event = json!({"op": "c", "after": {"id": 1, "v": sent}}).to_string();
+            let event = created(json!({"id": 1, "v": sent}));
             let found = row_of(&table, (&reading, &AvroSchemas::default()), event.as_bytes());
             let mut copied = ColumnReader::new(of, oslo());
             copied.push_text(text.as_bytes()).unwrap();
@@ -600,19 +550,18 @@ fn debeziums_years_are_those_of_iso_8601() {
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
-/// Whether an event with the key 1 has its row read back. `field` is how both kinds of schema declare `v`.
-fn reads_back(table: Relation, op: &str, field: Value, (sent, bytes): (Value, &[u8])) -> [bool; 2] {
-    let side = if op == "d" { "before" } else { "after" };
-    let mut row = record("Row", &[("id", json!("int")), ("v", field["avro"].clone())]);
-    row["fields"][1]["default"] = field["avro_default"].clone();
-    let schemas = schemas_of([record("Event", &[(side, row), ("op", json!("string"))])]);
-    let in_avro = [b"\0\0\0\0\x01\x02", bytes, &counted(op.as_bytes())].concat();
+/// Whether an update to NULL has its row read back. `field` is how both kinds of schema declare `v`.
+fn reads_back(table: Relation, field: Value) -> [bool; 2] {
+    let row = record("Row", &[("id", json!("int")), ("v", field["avro"].clone())]);
+    let schemas = schemas_of([record("Event", &[("after", row), ("op", json!("string"))])]);
+    let in_avro = b"\0\0\0\0\x01\x02\0\x02u".to_vec();
     let schema = json!({"fields": [{"field": "after", "fields": [field]}]});
-    let in_json = json!({"schema": schema, "payload": {"op": op, side: {"id": 1, "v": sent}}});
+    let in_json = json!({"schema": schema, "payload": {"op": "u", "after": {"id": 1, "v": null}}});
     let target = (&Arc::new(table), &Writer::new(Default::default(), oslo(), ""));
     [(Format::Json, in_json.to_string().into_bytes()), (Format::Avro, in_avro)].map(
         |(format, bytes)| {
-            let reading = Reading { is_debezium: true, ..Reading::new(format) };
+            let origin = Origin { key: Some(vec!["id".into()]), ..Origin::default() };
+let reading = Reading { origin, ..debezium(format) };
             let event = [Record::new(Some(b"1"), Some(&bytes))];
             let rejects = reading.decode(target, &schemas, &event, usize::MAX).unwrap().rejects;
             assert!(rejects.iter().all(|it| it.1 == needs_earlier_row()), "{rejects:?}");
@@ -629,48 +578,7 @@ fn a_schema_tells_which_null_for_a_text_may_be_an_array() {
         let columns = vec![Column::new("id", Int, false), Column::new("v", Text, true)];
         let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
         let field = json!({"field": "v", "type": name, "avro": ["null", of]});
-        assert_eq!(reads_back(table, "u", field, (Value::Null, &[0])), [name == "array"; 2]);
+        assert_eq!(reads_back(table, field), [name == "array"; 2]);
     }
 }
 
-#[test]
-fn a_schema_tells_which_part_of_a_deleted_key_may_not_have_been_logged() {
-    let plain = |of: &str, sent: Value, bytes: &[u8]| {
-        Forms(Some((json!({}), sent)), (of.into(), bytes.into()))
-    };
-    for (Forms(connects, (avro, bytes)), of, avro_default) in [
-        (plain("int", json!(5), &long(5)), Int, json!(5)),
-        (plain("string", json!("north"), &counted(b"north")), Text, json!("north")),
-        (plain("boolean", json!(true), &[1]), Boolean, json!(true)),
-        (plain("float", json!(0.1), &0.1f32.to_le_bytes()), Real, json!(0.1)),
-        (plain("double", json!(2.0), &2f64.to_le_bytes()), Double, json!(2)),
-        (time("Date", 20819), Date, json!(20819)),
-        (decimal(1234, 2), AnyNumeric, json!("\u{4}\u{d2}")),
-    ] {
-        let (mut field, sent) = connects.unwrap();
-        (field["field"], field["avro"]) = ("v".into(), avro);
-        for (default, avro_default) in
-            [(json!("other"), json!("other")), (sent.clone(), avro_default)]
-        {
-            let columns = vec![Column::new("id", Int, false), Column::new("v", of, false)];
-            let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0, 1] });
-            let expected = [default == sent; 2];
-            (field["default"], field["avro_default"]) = (default, avro_default);
-            assert_eq!(
-                reads_back(table, "d", field.clone(), (sent.clone(), &bytes)),
-                expected,
-                "{field}"
-            );
-        }
-    }
-}
-
-#[test]
-fn a_time_of_day_without_a_schema_is_refused_with_its_remedy() {
-    let reading = Reading { is_debezium: true, ..Reading::new(Format::Json) };
-    let columns = vec![Column::new("id", Int, false), Column::new("v", Time, true)];
-    let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0] });
-    let event = br#"{"op": "c", "after": {"id": 1, "v": 36000000}}"#;
-    let error = row_of(&table, (&reading, &AvroSchemas::default()), event).unwrap_err();
-    assert!(error.to_string().contains("have Debezium send schemas"), "{error}");
-}
