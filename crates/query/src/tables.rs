@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
     Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableSource,
 };
 use tidemark_base::{Code, Error, RelationId, Result};
-use tidemark_catalog::access::{Reads, User};
+use tidemark_catalog::access::{Privilege, Reads, User};
 use tidemark_catalog::names::shown;
 use tidemark_catalog::{Catalog, Column, ColumnType, Kind, Relation};
 use tidemark_sql::{Table, Tables, undefined_table};
@@ -171,6 +171,14 @@ impl Tables for Names<'_> {
             false => self.by_user.push(relation.clone()),
         }
         table_of(relation, self.catalog)
+    }
+
+    fn may_read_sources(&self, view: &Relation) -> bool {
+        let may_read = |id: RelationId| {
+            let (rights, source) = (self.catalog.rights(self.user.role)?, self.catalog.get(id)?);
+            rights.check(source, Privilege::Select).and_then(|()| rights.check_all_rows(source))
+        };
+        self.user.is_tidemark() || view.needs().into_iter().all(|id| may_read(id).is_ok())
     }
 
     fn current_schema(&self) -> Result<Option<&str>> {

@@ -23,7 +23,7 @@ mod view;
 mod wide;
 pub mod written_out;
 
-pub use bind::{
+pub use bind::{behind_barrier, is_leakproof, 
     Action, Bound, Extras, KeyUse, MergeStep, Table, Tables, WorkTable, Writer, as_subquery, bind,
     column_name, constant_as_sql, define_plain_view, draws_in_own_clauses, expanded, is_default,
     keeps_key, outer_references, undefined_table, unnested,

@@ -16,7 +16,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, Filter, Join, JoinType, LogicalPlan, ScalarUDF, lit};
 use datafusion_functions_aggregate_common::min_max::{max_batch, min_batch};
 use tidemark_base::Result;
-use tidemark_sql::error;
+use tidemark_sql::{behind_barrier, error};
 
 use super::estimate::Estimate;
 use super::held::Held;
@@ -112,7 +112,7 @@ fn push(plan: LogicalPlan, hint: Expr) -> Result<LogicalPlan> {
     let by_position = |sources: &[Expr]| {
         let source = |column: &Column| {
             let source = sources.get(plan.schema().maybe_index_of_column(column)?)?;
-            source.clone().unalias().try_as_col().cloned().map(Expr::Column)
+            behind_barrier(source).unwrap_or(source).clone().unalias().try_as_col().cloned().map(Expr::Column)
         };
         vec![rename(&hint, source)]
     };

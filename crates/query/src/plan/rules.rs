@@ -1,6 +1,7 @@
 //! The optimizer rules that run. One of DataFusion's is listed only if it is known to keep
 //! PostgreSQL's meaning, or has a guard that makes it so.
 
+mod barriers;
 mod copying;
 mod forgetting;
 
@@ -45,6 +46,7 @@ use datafusion::physical_plan::projection::{
 use tidemark_base::stop;
 use tidemark_sql::{canonical, external, folded};
 
+use self::barriers::through_barriers;
 use self::copying::without_failing_copies;
 use super::simplify::Simplify;
 
@@ -64,7 +66,7 @@ pub(crate) fn rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         Arc::new(Guarded(EliminateOuterJoin::new(), unless_fenced)),
         Arc::new(PushDownLimit::new()),
         Arc::new(Guarded(
-            Guarded(PushDownFilter::new(), without_failing_copies),
+            Guarded(Guarded(PushDownFilter::new(), without_failing_copies), through_barriers),
             with_one_spelling,
         )),
         Arc::new(SingleDistinctToGroupBy::new()),

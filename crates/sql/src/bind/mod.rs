@@ -9,6 +9,7 @@
 mod aggregate;
 mod alike;
 mod arrays;
+mod barrier;
 mod call;
 mod chains;
 mod coerce;
@@ -64,6 +65,7 @@ use tidemark_base::release::Since;
 use tidemark_base::{Code, Error, RelationId, Result};
 use tidemark_catalog::{Column, ColumnType, Kind, Relation};
 
+pub use self::barrier::{behind_barrier, is_leakproof};
 use self::coerce::Typed;
 pub use self::dml::{is_default, keeps_key};
 pub use self::draws::draws_in_own_clauses;
@@ -102,6 +104,10 @@ pub trait Tables {
     }
     fn current_schema(&self) -> Result<Option<&str>> {
         Ok(Some(tidemark_catalog::names::PUBLIC))
+    }
+    /// Whether the user may read all that a view reads. Otherwise the view is a barrier.
+    fn may_read_sources(&self, _view: &Relation) -> bool {
+        true
     }
     /// Who runs the statement. Nobody runs a view.
     fn user(&self) -> Option<&str> {

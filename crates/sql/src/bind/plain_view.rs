@@ -133,7 +133,7 @@ impl Binder<'_> {
         );
         let rows = self.query_in_text(query);
         (self.named_queries, self.outer, self.full_names, self.within) = around;
-        rows
+        if self.tables.may_read_sources(view) { rows } else { self.barred(rows?) }
     }
 
     /// The rows of a table or view under a written name.
