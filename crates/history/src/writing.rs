@@ -51,6 +51,11 @@ enum Step {
     Readings { rows: u32, at_s: i64 },
 }
 
+/// The statement that names a write's transaction, if it has a name.
+fn naming(write: &Write) -> String {
+    write.name.as_ref().map_or(String::new(), |name| format!("SET LOCAL write_id = '{name}'; "))
+}
+
 fn steps(write: &Write) -> Vec<Step> {
     let step = |stream: usize| match write.rows[stream] {
         0 => None,
@@ -148,9 +153,6 @@ impl Connection {
             // The transaction's epoch must have the rows that a correction names.
             self.flush().await.map_err(|why| Failure::Abandoned(format!("{why:?}")))?;
         }
-        if let Some(name) = &write.name {
-            self.send(&format!("SET write_id = '{name}'")).await.map_err(before_commit)?;
-        }
         let steps = steps(write);
         let texts = steps.iter().map(|step| match step {
             Step::Sql(sql) => Some(sql.as_str()),
@@ -158,13 +160,24 @@ impl Connection {
         });
         match (style, &steps[..], texts.collect::<Option<Vec<_>>>()) {
             (Style::Plain | Style::Impatient(_) | Style::Hurried(_), _, Some(texts)) => {
-                self.count(&texts.join("; ")).await
+                self.count(&(naming(write) + &texts.join("; "))).await
             }
             (
                 Style::Plain | Style::Impatient(_) | Style::Hurried(_) | Style::Disconnect,
                 &[Step::Copy(stream)],
                 _,
-            ) => self.copy(write, stream, style == Style::Disconnect).await,
+            ) => {
+                // This driver sends a COPY by itself, so a name needs a block.
+                let is_named = write.name.is_some();
+                if is_named {
+                    self.send(&format!("BEGIN; {}", naming(write))).await.map_err(before_commit)?;
+                }
+                match self.copy(write, stream, style == Style::Disconnect).await {
+                    Ok(count) if is_named => self.end_block(style).await.map(|()| count),
+                    Err(failure) if is_named => Err(before_commit(failure)),
+                    outcome => outcome,
+                }
+            }
             (Style::Repeatable(wait), ..) => {
                 let count =
                     self.read_then_write(write, &steps, wait).await.map_err(before_commit)?;
@@ -180,7 +193,7 @@ impl Connection {
         steps: &[Step],
         style: Style,
     ) -> Result<u64, Failure> {
-        self.send("BEGIN").await.map_err(before_commit)?;
+        self.send(&format!("BEGIN; {}", naming(write))).await.map_err(before_commit)?;
         let mut count = 0;
         for step in steps {
             if style == Style::Savepoints {
@@ -205,7 +218,7 @@ impl Connection {
             _ => None,
         };
         let (table, id) = (counter_table(counter.unwrap_or(0)), counter.unwrap_or(0));
-        self.send("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
+        self.send(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", naming(write))).await?;
         let values = self.integers(&format!("SELECT n FROM {table} WHERE id = {id}")).await?;
         let [[value]] = values[..] else {
             return Err(Failure::Malformed(format!("counter {id} is {values:?}")));

@@ -119,7 +119,8 @@ impl Earlier {
     fn note(&mut self, table: &Relation, rows: &RecordBatch, columns: Option<&[Option<ArrayRef>]>) {
         for (row, key) in keys_of(table, rows).iter().enumerate() {
             if let Some(known) = self.rows.get_mut(key) {
-                *known = columns.map(|all| all.iter().map(|it| Some(it.as_ref()?.slice(row, 1))).collect());
+                *known = columns
+                    .map(|all| all.iter().map(|it| Some(it.as_ref()?.slice(row, 1))).collect());
             }
         }
     }
@@ -152,7 +153,8 @@ impl Earlier {
             if bytes > MAX_BYTES || keys.iter().any(|key| !self.rows.contains_key(key)) {
                 return Ok(all);
             }
-            let (record, row) = (records[index], keys.iter().find_map(|key| self.rows[key].as_deref()));
+            let (record, row) =
+                (records[index], keys.iter().find_map(|key| self.rows[key].as_deref()));
             let mut own =
                 decode(&[record.as_to(match keep_quotes[index].unwrap_or(row.is_some()) {
                     _ if record.is_spent() => Aspect::Spent,
@@ -161,8 +163,7 @@ impl Earlier {
                     false => Aspect::Plain,
                 })])?;
             // An expired row needs none of the values that it lacks.
-            if let ([(_, cause)], Err(expired)) = (&mut own.rejects[..], &are_live[1])
-            {
+            if let ([(_, cause)], Err(expired)) = (&mut own.rejects[..], &are_live[1]) {
                 *cause = expired.clone();
             }
             if keys.len() > 1 && own.rejects.iter().all(|it| is_of_expired_key(&it.1)) {

@@ -70,17 +70,7 @@ impl Encoder {
             Arc::make_mut(&mut ahead).clock =
                 RetentionClock::Stopped(table.clock.at(writer.trusted_at + margin));
         }
-        Ok(Self {
-            context,
-            reading,
-            schemas,
-            table,
-            ahead,
-            writer,
-            max_bytes,
-            habits,
-            repeats,
-        })
+        Ok(Self { context, reading, schemas, table, ahead, writer, max_bytes, habits, repeats })
     }
 
     /// Takes only the records with `indexes`. `saved` gives an epoch with all earlier writes, and
@@ -115,7 +105,9 @@ impl Encoder {
     }
 
     fn bytes_of<'a>(&self, records: &'a [Record]) -> Vec<records::Record<'a>> {
-        let read = |it: &'a Record| self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref());
+        let read = |it: &'a Record| {
+            self.reading.record(&self.table, it.key.as_deref(), it.value.as_deref())
+        };
         records.iter().map(read).collect()
     }
 
@@ -157,7 +149,12 @@ impl Encoder {
             decoded = again(decoded, count)?;
         }
         let stops = |(at, cause): &&(usize, Error)| {
-            events::stops(source, (&self.reading, &self.schemas), (&records[*at], &self.bytes_of(&records[*at..=*at])[0]), cause)
+            events::stops(
+                source,
+                (&self.reading, &self.schemas),
+                (&records[*at], &self.bytes_of(&records[*at..=*at])[0]),
+                cause,
+            )
         };
         let obstacle = decoded.rejects.iter().find(stops).cloned();
         let obstacle = found.obstacle.iter().cloned().chain(obstacle).min_by_key(|it| it.0);

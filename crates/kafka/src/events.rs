@@ -2,7 +2,9 @@
 
 use tidemark_base::{Code, Error, Result, release};
 use tidemark_catalog::{OffsetBounds, Source, SourceStop};
-use tidemark_ingest::records::{self, AvroSchemas, NOT_PLAIN, Reading, UNIDENTIFIED, UNTYPED, truncation};
+use tidemark_ingest::records::{
+    self, AvroSchemas, NOT_PLAIN, Reading, UNIDENTIFIED, UNTYPED, truncation,
+};
 use tidemark_ingest::rows::is_of_expired_key;
 
 use crate::habits::RENAMED;
@@ -40,9 +42,11 @@ pub async fn stop_at(
         return Failure::for_all_so_far(error, source, topic).await;
     } else if [NOT_PLAIN, UNTYPED, UNIDENTIFIED].contains(&cause.code) && release::in_force() < 6 {
         // The earlier release can take the record, and no option can mend it yet.
-        return Ok(Failure::Passing(cause.code.error(format!(
-            "it waits at {place} until the upgrade is finished, since {cause}"
-        ))));
+        return Ok(Failure::Passing(
+            cause
+                .code
+                .error(format!("it waits at {place} until the upgrade is finished, since {cause}")),
+        ));
     } else if cause != truncation() {
         let noun = if cause.code == NOT_PLAIN { "record" } else { "change event" };
         let error = cause.code.error(format!(

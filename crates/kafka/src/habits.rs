@@ -70,11 +70,7 @@ fn in_binary(key: &[u8]) -> Option<i64> {
 
 impl Signs {
     /// `plain` is what the records give by themselves.
-    pub fn new(
-        table: &Relation,
-        records: &[records::Record],
-        plain: &Decoded,
-    ) -> Self {
+    pub fn new(table: &Relation, records: &[records::Record], plain: &Decoded) -> Self {
         let mut all = Vec::from_iter(
             records.iter().map(|it| Sign { is_tombstone: it.is_tombstone, ..Sign::default() }),
         );
@@ -124,8 +120,10 @@ impl Signs {
             own.keeps_quotes = sign.keeps_quotes.or(own.keeps_quotes);
             keep_quotes.push(own.keeps_quotes);
             let key = || record.key.as_deref().map(stable_hash);
-            let deleted = std::mem::replace(&mut own.deleted_key, sign.is_delete.then(key).flatten());
-            spent.extend((sign.is_tombstone && deleted.is_some() && deleted == key()).then_some(at));
+            let deleted =
+                std::mem::replace(&mut own.deleted_key, sign.is_delete.then(key).flatten());
+            spent
+                .extend((sign.is_tombstone && deleted.is_some() && deleted == key()).then_some(at));
             own.has_binary_keys = sign.is_binary.unwrap_or(own.has_binary_keys);
             let fits = || record.key.as_deref().is_some_and(self.may_be_binary);
             binary.extend((own.has_binary_keys && sign.is_tombstone && fits()).then_some(at));

@@ -178,10 +178,12 @@ impl Unread {
         let key = self.names("origin_key")?;
         let identity = self.choose("replica_identity", &[("default", false), ("full", true)])?;
         let schema = match format {
-            Format::Json => self.parse("schema", "the schema that an event has beside its payload", |text| {
-                let schema: serde_json::Value = serde_json::from_str(text).ok()?;
-                schema["fields"].is_array().then(|| text.to_owned())
-            })?,
+            Format::Json => {
+                self.parse("schema", "the schema that an event has beside its payload", |text| {
+                    let schema: serde_json::Value = serde_json::from_str(text).ok()?;
+                    schema["fields"].is_array().then(|| text.to_owned())
+                })?
+            }
             _ => None,
         };
         if key.is_some() || identity.is_some() || schema.is_some() {

@@ -134,7 +134,8 @@ async fn read(
     let positions = partitions.iter().map(|&it| (it, source.offset(it, &saved))).collect();
     let fetch_bytes = node.write_budget().limit_bytes() / FETCHES_PER_BUDGET;
     let fetch_bytes = fetch_bytes.clamp(FETCH_BYTES.0, FETCH_BYTES.1);
-    let has_versions = matches!(reading.format, Format::Avro) && reading.envelope != Envelope::Debezium;
+    let has_versions =
+        matches!(reading.format, Format::Avro) && reading.envelope != Envelope::Debezium;
     let mut fetcher = Fetcher {
         context: context.clone(),
         reading: Arc::new(reading),

@@ -534,7 +534,7 @@ async fn a_row_counts_as_expired_though_the_epoch_that_took_it_in_is_lost() {
         let producer = &producers(cluster, |ids| ids.contains(&1) && ids.contains(&4)).await[0];
         let (client, name) = (cluster.connect(3).await, format!("SET write_id = '{producer}:1'"));
         let write = "INSERT INTO readings VALUES ('2020-01-01', 100), (now(), 5), (now(), 2)";
-        for sql in [&name, write, "FLUSH"] {
+        for sql in [&format!("{name}; {write}"), "FLUSH"] {
             eventually(sql, async || client.batch_execute(sql).await.ok()).await;
         }
     })
@@ -567,8 +567,8 @@ async fn views_are_not_rebuilt_from_a_replica_that_has_missed_the_recovery() {
         cluster.await_ready().await;
         cluster.kill(&[1]).await;
         for n in 0..32 {
-            client.batch_execute(&format!("SET write_id = 'p{n}:1'")).await.unwrap();
-            let sql = "UPDATE account SET v = v + 1; INSERT INTO readings VALUES (1)";
+            let write = "UPDATE account SET v = v + 1; INSERT INTO readings VALUES (1)";
+            let sql = &format!("SET write_id = 'p{n}:1'; {write}");
             eventually(sql, async || client.batch_execute(sql).await.ok()).await;
         }
         client.batch_execute("FLUSH").await.unwrap();
@@ -1003,9 +1003,8 @@ async fn a_name_is_free_though_no_row_shows_that_its_table_is_lost() {
     let send = async |cluster: &Cluster, count: u32| {
         let client = cluster.connect(4).await;
         client.batch_execute("CREATE TABLE lines (id bigint)").await.unwrap();
-        client.batch_execute(&format!("SET write_id = '{healthy}:1'")).await.unwrap();
         let sql = format!("INSERT INTO lines SELECT * FROM generate_series(1, {count})");
-        client.batch_execute(&sql).await.unwrap();
+        client.batch_execute(&format!("SET write_id = '{healthy}:1'; {sql}")).await.unwrap();
         rows(&client, "SELECT count(*) FROM lines").await.unwrap()
     };
     let note = |creations: usize| {
@@ -1042,8 +1041,11 @@ async fn time_catches_up_when_the_few_survivors_of_a_recovery_restart() {
     })
     .await;
     let (client, name) = (cluster.connect(0).await, format!("SET write_id = '{producer}:1'"));
-    for sql in ["CREATE TABLE IF NOT EXISTS t (n int)", &name, "INSERT INTO t VALUES (1)", "FLUSH"]
-    {
+    for sql in [
+        "CREATE TABLE IF NOT EXISTS t (n int)",
+        &format!("{name}; INSERT INTO t VALUES (1)"),
+        "FLUSH",
+    ] {
         eventually(sql, async || client.batch_execute(sql).await.ok()).await;
     }
     cluster.kill(&[0, 2]).await;
@@ -1068,12 +1070,12 @@ async fn a_keyed_write_is_not_logged_without_the_epoch_that_it_follows() {
     let producer = &producers(&cluster, |ids| ids.iter().all(|id| *id > 2)).await[0];
     let client = cluster.connect(4).await;
     let create = "CREATE TABLE latest (id int PRIMARY KEY)";
-    for sql in [create, "INSERT INTO latest VALUES (0)", &format!("SET write_id = '{producer}:1'")]
-    {
+    for sql in [create, "INSERT INTO latest VALUES (0)"] {
         client.batch_execute(sql).await.unwrap();
     }
     cluster.nodes[..2].iter().for_each(|node| node.signal(Signal::SIGSTOP));
-    let refusal = client.batch_execute("INSERT INTO latest VALUES (1)").await.unwrap_err();
+    let write = format!("SET write_id = '{producer}:1'; INSERT INTO latest VALUES (1)");
+    let refusal = client.batch_execute(&write).await.unwrap_err();
     cluster.nodes[..2].iter().for_each(|node| node.signal(Signal::SIGCONT));
     assert!(["40001", "57P03"].contains(&refusal.code().unwrap().code()), "{refusal:?}");
     eventually("an epoch commits", async || client.batch_execute("FLUSH").await.ok()).await;

@@ -61,7 +61,15 @@ impl Noise {
 
     /// Each write has a producer of its own, so that all regions get some. A retry keeps its name.
     async fn try_write(&mut self, mib: u64) -> Result<(), Error> {
-        self.client.batch_execute(&format!("SET write_id = 'p{}:1'", self.writes)).await?;
+        self.client.batch_execute(&format!("BEGIN; SET write_id = 'p{}:1'", self.writes)).await?;
+        let copied = self.copy(mib).await;
+        let ended = self.client.batch_execute("COMMIT").await;
+        copied.and(ended)?;
+        (self.writes, self.saved_mib) = (self.writes + 1, self.saved_mib + mib);
+        Ok(())
+    }
+
+    async fn copy(&self, mib: u64) -> Result<u64, Error> {
         let mut copy = std::pin::pin!(self.client.copy_in("COPY noise FROM STDIN").await?);
         let mut random = fastrand::Rng::with_seed(self.writes);
         for _ in 0..mib {
@@ -72,9 +80,7 @@ impl Noise {
             }
             copy.send(Bytes::from(text)).await?;
         }
-        copy.finish().await?;
-        (self.writes, self.saved_mib) = (self.writes + 1, self.saved_mib + mib);
-        Ok(())
+        copy.finish().await
     }
 
     /// Saves this much, a little at a time, through any of these errors.

@@ -61,11 +61,12 @@ fn lines(batch: &RecordBatch, separator: &str, null: &str) -> Vec<String> {
 }
 
 async fn copy(client: &Client, table: &str, producer: &str, batch: &RecordBatch) {
-    client.batch_execute(&format!("SET write_id = '{producer}:{table}'")).await.unwrap();
+    client.batch_execute(&format!("BEGIN; SET write_id = '{producer}:{table}'")).await.unwrap();
     let sink = client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv)")).await.unwrap();
     let mut sink = std::pin::pin!(sink);
     sink.send(bytes::Bytes::from(lines(batch, ",", "").join("\n"))).await.unwrap();
     sink.finish().await.unwrap();
+    client.batch_execute("COMMIT").await.unwrap();
 }
 
 /// Writes each row under a name that has the same home as its key, which is the second column.
@@ -457,10 +458,9 @@ async fn equal_keys_with_different_homes_are_one_group() {
     client.batch_execute("CREATE TABLE z (k float8) WITH (shard_by = 'k')").await.unwrap();
     assert_ne!(RegionId::home_of("0.0", REGIONS), RegionId::home_of("-0.0", REGIONS));
     for zero in ["0.0", "-0.0"] {
-        client.batch_execute(&format!("SET write_id = '{zero}:1'")).await.unwrap();
         let insert =
             format!("INSERT INTO z SELECT '{zero}'::float8 FROM generate_series(1, 200000)");
-        client.batch_execute(&insert).await.unwrap();
+        client.batch_execute(&format!("SET write_id = '{zero}:1'; {insert}")).await.unwrap();
     }
     client.batch_execute("FLUSH").await.unwrap();
     assert_eq!(rows(&client, "SELECT count(*) FROM z GROUP BY k").await.unwrap(), ["400000"]);
@@ -484,16 +484,13 @@ async fn a_rescan_does_not_overlook_a_stray_that_has_expired() {
         "CREATE TABLE r (at timestamptz, k int, v int) \
          WITH (shard_by = 'k', time_column = 'at', retention = '1 day')",
         "CREATE MATERIALIZED VIEW peaks AS SELECT k, max(v) FROM r GROUP BY k",
-        "SET write_id = '1:1'",
-        "INSERT INTO r VALUES (now(), 1, 200), (now(), 1, 5)",
-        "SET write_id = 'stray:1'",
-        "INSERT INTO r VALUES (now() - interval '2 days', 1, 100)",
-        "SET write_id = 'stray:2'",
-        "INSERT INTO filler SELECT 1 FROM generate_series(1, 1400000)",
+        "SET write_id = '1:1'; INSERT INTO r VALUES (now(), 1, 200), (now(), 1, 5)",
+        "SET write_id = 'stray:1'; INSERT INTO r VALUES (now() - interval '2 days', 1, 100)",
+        "SET write_id = 'stray:2'; INSERT INTO filler SELECT 1 FROM generate_series(1, 1400000)",
     ])
     .await;
     // The region is then found to have no strays. On a slow machine, the row is still somewhere.
-    run(&["RESET write_id", "ALTER SYSTEM SET compaction_delay = '1s'"]).await;
+    run(&["ALTER SYSTEM SET compaction_delay = '1s'"]).await;
     match client.batch_execute("DELETE FROM r WHERE v = 200").await {
         Ok(()) => assert_eq!(rows(&client, "SELECT max FROM peaks").await.unwrap(), ["100"]),
         Err(error) => assert_eq!(error.code().unwrap().code(), "55000"),
@@ -528,8 +525,7 @@ async fn a_stray_of_the_largest_size_is_moved() {
     for statement in [
         "ALTER SYSTEM SET compaction_delay = '1s'",
         "CREATE TABLE r (k int, x text) WITH (shard_by = 'k')",
-        "SET write_id = 'stray:1'",
-        "INSERT INTO r SELECT 1, repeat('x', (1024 * 1024 * 64) - 8)",
+        "SET write_id = 'stray:1'; INSERT INTO r SELECT 1, repeat('x', (1024 * 1024 * 64) - 8)",
     ] {
         client.batch_execute(statement).await.unwrap();
     }

@@ -125,14 +125,18 @@ impl<'a> Json<'a> {
         match of {
             ColumnType::Timestamp | ColumnType::TimestampTz => {
                 let time = micros(value.parse().ok()?, self.reading.time_unit?).ok()?;
-                let is_odd = time != 0 && ODD_DAYS.iter().any(|it| it.contains(&(time / MICROS_PER_DAY)));
-                is_odd.then_some("a time in 1970 or after 9999, whose number may count another unit")
+                let is_odd =
+                    time != 0 && ODD_DAYS.iter().any(|it| it.contains(&(time / MICROS_PER_DAY)));
+                is_odd
+                    .then_some("a time in 1970 or after 9999, whose number may count another unit")
             }
-            _ if of.is_json() => serde_json::from_str::<&RawValue>(&text()?)
-                .ok()
-                .map(|_| "a string that holds JSON"),
+            _ if of.is_json() => {
+                serde_json::from_str::<&RawValue>(&text()?).ok().map(|_| "a string that holds JSON")
+            }
             _ if is_number(of) && !needs_no_schema(of) => text()
-                .filter(|it| it.parse().is_ok_and(f64::is_finite) && connect::decimal(it, 0).is_ok())
+                .filter(|it| {
+                    it.parse().is_ok_and(f64::is_finite) && connect::decimal(it, 0).is_ok()
+                })
                 .map(|_| "a number in quotes that is Base64 too"),
             _ => None,
         }
@@ -169,7 +173,6 @@ impl<'a> Json<'a> {
             _ => Sent::Number(value.into()),
         })
     }
-
 }
 
 impl<'a> Syntax<'a> for Json<'a> {

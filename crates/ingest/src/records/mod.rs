@@ -33,7 +33,10 @@ use tidemark_sql::{Writer, Zone};
 use tidemark_storage::{MAX_ROW_BYTES, WriteBuilder};
 
 pub use self::avro::{AvroSchemas, Renaming, schema_id};
-pub use self::events::{Envelope, NOT_PLAIN, Origin, UNIDENTIFIED, UNTYPED, lacks_long_value, needs_earlier_row, truncation};
+pub use self::events::{
+    Envelope, NOT_PLAIN, Origin, UNIDENTIFIED, UNTYPED, lacks_long_value, needs_earlier_row,
+    truncation,
+};
 pub use self::places::check_fields_stay;
 use crate::{copy, rows};
 
@@ -283,10 +286,7 @@ impl<'a> Record<'a> {
 
 impl Decoded {
     /// Adds what the next records give.
-    pub fn append(
-        &mut self,
-        Self { runs, rejects, shapes, deletes, count, bytes }: Self,
-    ) {
+    pub fn append(&mut self, Self { runs, rejects, shapes, deletes, count, bytes }: Self) {
         let first = self.count;
         self.runs.extend(runs);
         self.rejects.extend(rejects.into_iter().map(|(at, error)| (first + at, error)));

@@ -80,7 +80,19 @@ pub fn decode<'a>(
     let (fields, removes, text, bytes, shape) = Default::default();
     let columns = table.columns.iter().map(filling).collect();
     let [places, key_places] = [(); 2].map(|()| Places::new(table, reading.is_strict));
-    let mut rows = Rows { reading, table, syntax, fields, places, key_places, shape, columns, removes, text, bytes };
+    let mut rows = Rows {
+        reading,
+        table,
+        syntax,
+        fields,
+        places,
+        key_places,
+        shape,
+        columns,
+        removes,
+        text,
+        bytes,
+    };
     for (index, record) in records.iter().enumerate() {
         let outcome = rows.push(record);
         out.shapes.extend(rows.shape.take().map(|it| (index, it)));

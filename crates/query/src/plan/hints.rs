@@ -112,7 +112,13 @@ fn push(plan: LogicalPlan, hint: Expr) -> Result<LogicalPlan> {
     let by_position = |sources: &[Expr]| {
         let source = |column: &Column| {
             let source = sources.get(plan.schema().maybe_index_of_column(column)?)?;
-            behind_barrier(source).unwrap_or(source).clone().unalias().try_as_col().cloned().map(Expr::Column)
+            behind_barrier(source)
+                .unwrap_or(source)
+                .clone()
+                .unalias()
+                .try_as_col()
+                .cloned()
+                .map(Expr::Column)
         };
         vec![rename(&hint, source)]
     };

@@ -31,7 +31,9 @@ pub fn is_leakproof(expr: &Expr) -> bool {
     let is_sure = |part: &Expr| match part {
         // The binder makes these only to widen a value.
         Expr::Cast(_) => true,
-        Expr::BinaryExpr(_) | Expr::ScalarFunction(_) => !can_fail(part) && !part.is_volatile_node(),
+        Expr::BinaryExpr(_) | Expr::ScalarFunction(_) => {
+            !can_fail(part) && !part.is_volatile_node()
+        }
         Expr::Column(_) | Expr::Literal(..) | Expr::Alias(_) | Expr::InList(_) => true,
         Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::Between(_) => true,
         _ => false,
@@ -53,7 +55,9 @@ fn open_columns(plan: &LogicalPlan) -> Vec<bool> {
     let inputs = Vec::from_iter(plan.inputs().into_iter().map(|it| (it, open_columns(it))));
     // No condition goes below the operator that makes its column, unless that is listed here.
     let is_open = |column: &Column| {
-        inputs.iter().all(|(it, all)| it.schema().maybe_index_of_column(column).is_none_or(|at| all[at]))
+        inputs
+            .iter()
+            .all(|(it, all)| it.schema().maybe_index_of_column(column).is_none_or(|at| all[at]))
     };
     let is_plain = |expr: &Expr| {
         behind_barrier(expr).is_some()
@@ -66,7 +70,9 @@ fn open_columns(plan: &LogicalPlan) -> Vec<bool> {
             vec![false; width]
         }
         LogicalPlan::Aggregate(node) => node.group_expr.iter().map(is_plain).collect(),
-        LogicalPlan::Distinct(Distinct::On(node)) => node.select_expr.iter().map(is_plain).collect(),
+        LogicalPlan::Distinct(Distinct::On(node)) => {
+            node.select_expr.iter().map(is_plain).collect()
+        }
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
             (0..width).map(|at| inputs.iter().all(|it| it.1[at])).collect()
         }

@@ -90,8 +90,8 @@ fn step(clerk: i64, number: i64, amounts: &mut Amounts) -> String {
 async fn work(mut client: Roaming, clerk: i64, progress: Arc<Progress>) -> Amounts {
     let mut amounts = Amounts::new();
     for number in (0..).take_while(|_| !progress.is_stopped.load(SeqCst)) {
-        let name = format!("SET write_id = 'clerk-{clerk}:{number}'");
-        client.run(&[name, step(clerk, number, &mut amounts)]).await;
+        let write = step(clerk, number, &mut amounts);
+        client.run(&[format!("SET write_id = 'clerk-{clerk}:{number}'; {write}")]).await;
         progress.steps[clerk as usize].fetch_add(1, SeqCst);
     }
     amounts

@@ -138,10 +138,10 @@ fn write(producer: usize, seq: u64) -> Vec<String> {
     let name = format!("SET write_id = 'producer-{producer}:{seq}'");
     let insert = format!("INSERT INTO events VALUES {}", values.join(", "));
     if !seq.is_multiple_of(3) {
-        return vec![name, insert];
+        return vec![format!("{name}; {insert}")];
     }
     let update = format!("UPDATE counters SET n = n + 1 WHERE team = {}", producer % 3);
-    vec![name, "BEGIN".into(), update, insert, "COMMIT".into()]
+    vec!["BEGIN".into(), name, update, insert, "COMMIT".into()]
 }
 
 #[derive(Default)]

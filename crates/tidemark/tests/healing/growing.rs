@@ -13,7 +13,7 @@ use crate::{await_answer, recover};
 async fn write_round(client: &mut Roaming, table: &str, round: u32) {
     for key in 0..40 {
         let insert = format!("INSERT INTO {table} VALUES ({key}, {round})");
-        client.run(&[format!("SET write_id = '{key}:{round}'"), insert]).await;
+        client.run(&[format!("SET write_id = '{key}:{round}'; {insert}")]).await;
     }
 }
 

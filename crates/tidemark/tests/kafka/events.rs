@@ -237,7 +237,8 @@ async fn null_for_a_long_array_stops_a_flattened_source_unless_whole_rows_are_lo
     await_text(&cluster, STATE, "failed the change event at offset 1").await;
     let counts = "FLUSH; SELECT count(*), count(curve) FROM t";
     assert_eq!(answer(&cluster, counts).await, ["2 1"]);
-    run(&cluster, &["ALTER SOURCE s SET (replica_identity = 'full')", "ALTER SOURCE s ACCEPT"]).await;
+    run(&cluster, &["ALTER SOURCE s SET (replica_identity = 'full')", "ALTER SOURCE s ACCEPT"])
+        .await;
     catch_up(&cluster).await;
     assert_eq!(answer(&cluster, counts).await, ["2 0"]);
 }
@@ -251,7 +252,8 @@ async fn a_table_equals_its_origin_if_the_events_are_flattened() {
         let topic = Topic::new(1).await;
         let table = "CREATE TABLE t (id int PRIMARY KEY, n int, payload text, body jsonb)";
         run(&cluster, &[table, &topic.source("format = 'json', envelope = 'flattened'")]).await;
-        let record = |id: i32, row| topic.record(typed(&row)).key(form(json!({"id": id})).to_string());
+        let record =
+            |id: i32, row| topic.record(typed(&row)).key(form(json!({"id": id})).to_string());
         let row = |id, n: i32, long: &str| json!({"id": id, "n": n, "payload": long, "body": long});
         let (mut random, mut origin) = (fastrand::Rng::with_seed(1), BTreeMap::new());
         for _ in 0..3 {
@@ -322,4 +324,3 @@ async fn a_rewritten_delete_removes_its_row_unless_a_column_can_mark_it() {
         run(&cluster, &["DROP TABLE t CASCADE", "DROP TABLE s_rejects"]).await;
     }
 }
-

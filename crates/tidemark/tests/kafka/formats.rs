@@ -302,4 +302,3 @@ async fn a_key_that_connect_has_printed_is_not_taken_for_a_text() {
     let sql = "SELECT id, kafka_offset, error LIKE '%StringConverter%' FROM t, s_rejects";
     assert_eq!(answer(&cluster, sql).await, ["a 4 t"]);
 }
-

@@ -95,7 +95,8 @@ async fn an_avro_update_is_known_by_its_position_too() {
         field("source", record("S", json!([field("lsn", json!(["null", "long"]))]))),
         field("op", json!("string")),
     ]);
-    let options = registry(vec![record("E", fields)]).await + ", envelope = 'debezium', origin_key = 'id'";
+    let options =
+        registry(vec![record("E", fields)]).await + ", envelope = 'debezium', origin_key = 'id'";
     let event = |(op, lsn): (u8, u8)| {
         let note = if op == b'u' { MARK } else { "long" };
         let row = [&[2, 2, 2 * note.len() as u8], note.as_bytes()].concat();

@@ -14,14 +14,10 @@ use crate::*;
 async fn a_source_and_clients_that_keep_changing_its_rows_all_go_on() {
     let (_broker, cluster) = (BROKER.read().await, one_node().await);
     let forms: [fn(Value) -> Value; _] = [|row| row, |row| json!({"op": "u", "after": row})];
-    for (options, form) in
-        [FLATTENED, EVENTS].iter().zip(forms)
-    {
+    for (options, form) in [FLATTENED, EVENTS].iter().zip(forms) {
         let topic = Topic::new(2).await;
         let record = |id: i32| {
-            topic
-                .record(typed(&form(json!({"id": id, "n": 1, "note": MARK}))))
-                .partition(id % 2)
+            topic.record(typed(&form(json!({"id": id, "n": 1, "note": MARK})))).partition(id % 2)
         };
         topic.send((0..2000).map(record)).await;
         let table = "CREATE TABLE t (id int PRIMARY KEY, n int, note text)";

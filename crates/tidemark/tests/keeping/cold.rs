@@ -462,9 +462,9 @@ async fn objects_are_listed_by_their_times_and_a_replica_with_a_damaged_list_is_
     // Each object is too large to be merged with the next.
     for (year, rows) in (2020..).zip([243, 81, 27, 9, 3]) {
         count += rows;
-        it.ask(&format!("SET write_id = 'meter:{year}'")).await;
         it.ask(&format!(
-            "INSERT INTO t SELECT date '{year}-01-01' + n FROM generate_series(1, {rows}) n"
+            "SET write_id = 'meter:{year}';
+             INSERT INTO t SELECT date '{year}-01-01' + n FROM generate_series(1, {rows}) n"
         ))
         .await;
         it.await_only(count).await;

@@ -24,8 +24,8 @@ use crate::sampler::{self, Contents, run};
 
 const LATER: u8 = FORMAT_VERSION + 1;
 const ARCHIVE: &str = "format-1.tar.zst";
-const NAMED_WRITE: [&str; 2] =
-    ["SET write_id = 'loader:1'", "INSERT INTO events (id, site) VALUES (-100, 1)"];
+const NAMED_WRITE: [&str; 1] =
+    ["SET write_id = 'loader:1'; INSERT INTO events (id, site) VALUES (-100, 1)"];
 /// Its segment expires, which leaves only a summary of its extremes.
 const EXPIRED: [&str; 3] = [
     "CREATE TABLE stale (ts timestamptz, n int) WITH (time_column = 'ts', retention = '1 day')",

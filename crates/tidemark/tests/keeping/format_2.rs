@@ -24,7 +24,7 @@ const RENEWED: [&str; 7] =
     ["listed", "of_listed", "over_reals", "descending", "histogram", "rolling", "online"];
 /// It has other values now, but not for the row that has expired.
 const HEIR: &str = "aging_listed";
-const NAMED_WRITE: [&str; 2] = ["SET write_id = 'loader:1'", "INSERT INTO spare VALUES (10)"];
+const NAMED_WRITE: [&str; 1] = ["SET write_id = 'loader:1'; INSERT INTO spare VALUES (10)"];
 
 fn statements(number: usize) -> impl Iterator<Item = &'static str> {
     section(include_str!("format_2.sql"), number)

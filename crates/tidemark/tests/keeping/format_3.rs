@@ -17,8 +17,7 @@ use crate::sampler::{self, Contents, answer, run};
 
 pub const ARCHIVE: &str = "format-3.tar.zst";
 const WITHOUT_HISTORY: [&str; 4] = ["nearest", "unrounded", "near_limit", "batch_total"];
-const NAMED_WRITE: [&str; 2] =
-    ["SET write_id = 'bob:1'", "INSERT INTO waves VALUES (5, 3, 0.5, 5)"];
+const NAMED_WRITE: [&str; 1] = ["SET write_id = 'bob:1'; INSERT INTO waves VALUES (5, 3, 0.5, 5)"];
 
 fn statements(number: usize) -> impl Iterator<Item = &'static str> {
     section(include_str!("format_3.sql"), number)

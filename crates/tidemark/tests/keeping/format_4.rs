@@ -21,8 +21,8 @@ pub const ARCHIVE: &str = "format-4.tar.zst";
 const UPGRADED: &str = "format-4-upgraded.tar.zst";
 /// The objects' addresses are stored, so this links to the archive's folder `cold`.
 const COLD_STORE: &str = "/tmp/tidemark-format-test.cold";
-const NAMED_WRITE: [&str; 2] =
-    ["SET write_id = 'loader:1'", "INSERT INTO usage VALUES (10, '2200-01-01Z', 0)"];
+const NAMED_WRITE: [&str; 1] =
+    ["SET write_id = 'loader:1'; INSERT INTO usage VALUES (10, '2200-01-01Z', 0)"];
 
 fn statements(number: usize) -> impl Iterator<Item = &'static str> {
     section(include_str!("format_4.sql"), number)

@@ -34,10 +34,14 @@ async fn start() -> (Cluster, Client) {
 }
 
 async fn copy(client: &Client, name: &str, rows: Bytes) -> Result<u64, Error> {
-    client.batch_execute(&format!("SET write_id = '{name}'")).await?;
-    let mut copy = std::pin::pin!(client.copy_in("COPY readings FROM STDIN").await?);
-    copy.send(rows).await?;
-    copy.finish().await
+    client.batch_execute(&format!("BEGIN; SET write_id = '{name}'")).await?;
+    let copied = async {
+        let mut copy = std::pin::pin!(client.copy_in("COPY readings FROM STDIN").await?);
+        copy.send(rows).await?;
+        copy.finish().await
+    };
+    let (copied, ended) = (copied.await, client.batch_execute("COMMIT").await);
+    copied.and_then(|count| ended.map(|()| count))
 }
 
 fn urls(cluster: &Cluster) -> Vec<String> {

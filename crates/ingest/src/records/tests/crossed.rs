@@ -242,7 +242,7 @@ fn a_value_is_what_copy_gives_for_its_text_however_it_comes() {
             for (format, schemas, bytes) in encodings(&forms, name, is_debezium) {
                 let (zone, time_unit) = (oslo(), Some(TimeUnit::Millisecond));
                 let reading = if is_debezium { debezium(format) } else { Reading::new(format) };
-let reading = Reading { zone, time_unit, ..reading };
+                let reading = Reading { zone, time_unit, ..reading };
                 let found = row_of(&table, (&reading, &schemas), &bytes);
                 wrong.extend((found != expected).then(|| format!("{text} as {of}: {found:?}")));
             }
@@ -432,7 +432,8 @@ fn a_tombstone_gets_no_part_of_its_key_from_a_default() {
     let table = Relation::new("t", columns, Kind::Keyed { primary_key: vec![0, 1] });
     let table = Arc::new(table.altered(Alteration::SetDefault(1, Some("1".into()))).unwrap());
     let writer = Writer::new(Default::default(), oslo(), "");
-    for (is_strict, envelope) in iproduct!([false, true], [Envelope::Unstated, Envelope::Debezium]) {
+    for (is_strict, envelope) in iproduct!([false, true], [Envelope::Unstated, Envelope::Debezium])
+    {
         let reading = Reading { is_strict, envelope, ..Reading::new(Format::Json) };
         let tombstone = [Record::new(Some(br#"{"id":1}"#), None)];
         let decoded =
@@ -480,8 +481,7 @@ fn a_renamed_field_is_seen_across_any_alter_and_no_other_change_is_taken_for_one
         let mut habits = tidemark_catalog::Habits::default();
         let found = [(before, "kwh meterNo note"), (after, fields)].map(|(table, fields)| {
             let names = fields.split(' ').chain(["id"]).chain(others.iter().map(|it| &**it));
-            let event =
-                created(Value::from_iter(names.map(|it| (it, 1))));
+            let event = created(Value::from_iter(names.map(|it| (it, 1))));
             let target = (&Arc::new(table), &writer);
             let decoded =
                 reading.decode(target, &AvroSchemas::default(), &[value(&event)], usize::MAX);
@@ -561,7 +561,7 @@ fn reads_back(table: Relation, field: Value) -> [bool; 2] {
     [(Format::Json, in_json.to_string().into_bytes()), (Format::Avro, in_avro)].map(
         |(format, bytes)| {
             let origin = Origin { key: Some(vec!["id".into()]), ..Origin::default() };
-let reading = Reading { origin, ..debezium(format) };
+            let reading = Reading { origin, ..debezium(format) };
             let event = [Record::new(Some(b"1"), Some(&bytes))];
             let rejects = reading.decode(target, &schemas, &event, usize::MAX).unwrap().rejects;
             assert!(rejects.iter().all(|it| it.1 == needs_earlier_row()), "{rejects:?}");
@@ -581,4 +581,3 @@ fn a_schema_tells_which_null_for_a_text_may_be_an_array() {
         assert_eq!(reads_back(table, field), [name == "array"; 2]);
     }
 }
-

@@ -39,7 +39,9 @@ pub(super) fn through_barriers(
 }
 
 fn behind(term: &Expr, barrier: &Projection) -> Option<Expr> {
-    let value = |column: &Column| behind_barrier(&barrier.expr[barrier.schema.maybe_index_of_column(column)?]);
+    let value = |column: &Column| {
+        behind_barrier(&barrier.expr[barrier.schema.maybe_index_of_column(column)?])
+    };
     if !is_leakproof(term) || !term.column_refs().into_iter().all(|it| value(it).is_some()) {
         return None;
     }
