@@ -21,7 +21,7 @@ use crate::progress::{PATIENCE, Reports};
 use crate::registry::{NO_SCHEMA, Registry};
 use crate::running::cluster_time;
 use crate::sink::take_over;
-use crate::stopped::{can_stop, check_not_stopped};
+use crate::stopped::check_not_stopped;
 use crate::topic::{Cleanup, Description, LOST_MARK, Right, Topic};
 use crate::{compaction, rejects};
 
@@ -156,7 +156,7 @@ async fn create_source(
         accepted_schemas,
         unwanted,
         overdue: overdue.into(),
-        is_strict: can_stop(),
+        is_strict: true,
     })
 }
 

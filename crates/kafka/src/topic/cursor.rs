@@ -9,7 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use krafka::KrafkaError;
 use krafka::consumer::{AutoOffsetReset, Consumer, IsolationLevel};
-use tidemark_base::{Code, Result, Timestamp, release};
+use tidemark_base::{Code, Result, Timestamp};
 use tidemark_catalog::{LastRecord, Offset, Offsets};
 use tokio::time::Instant;
 
@@ -305,7 +305,7 @@ fn pass<'a>(positions: &'a mut Offsets, run: &[Record]) -> Result<&'a mut LastRe
     let before = before.filter(|it| it.leader_epoch == last.leader_epoch);
     let (mark, opening) = before.map(|it| (it.mark, it.opening)).unwrap_or_default();
     let own = run.iter().filter(|it| it.leader_epoch == last.leader_epoch);
-    let opening = own.fold(opening, extended).filter(|_| release::in_force() >= 5);
+    let opening = own.fold(opening, extended);
     let position = advance(positions, partition, last.offset + 1)?;
     Ok(position.last.insert(LastRecord {
         mark,

@@ -277,7 +277,12 @@ fn create_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
 fn create_plain_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     let (name, columns) = (new_view_name(lexer)?, column_list(lexer)?);
     if lexer.words("with") {
-        return Err(Error::unsupported("an option of a view that is not materialized"));
+        // Every view is one for those who may not read its sources.
+        lexer.group(|lexer| match lexer.words("security_barrier") {
+            true if lexer.symbol(b'=') => lexer.value().map(drop),
+            true => Ok(()),
+            false => Err(Error::unsupported("an option of a view that is not materialized")),
+        })?;
     }
     lexer.expect_words("as")?;
     let (query, search_path) = (defining_query(lexer, &columns)?, SearchPath::default());
