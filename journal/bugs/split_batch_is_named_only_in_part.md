@@ -11,3 +11,5 @@ The second has repeated its named write, and both times goes on to a new, unname
 Only a refusal is safe for both, and that is the default. `SET LOCAL` in a transaction names the whole batch.
 
 **Test.** `the_rest_of_a_batch_is_refused_after_its_first_write_was_a_repeat` demands the refusal.
+
+**Closed.** [A lone `SET write_id` is refused](../names-in-transactions.md), so no batch can begin under one. The test is `gateway_names.slt`.

@@ -7,7 +7,6 @@ import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from itertools import permutations, product
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -75,53 +74,13 @@ def test_a_name_in_its_writes_transaction_is_saved_once(pool: str) -> None:
     assert saved(pool) == sorted(sent)
 
 
-def test_a_name_that_is_set_apart_reaches_no_other_write(pool: str) -> None:
-    """Two clients' statements come in every order, and then once more, as after lost answers."""
-    confirmed: list[str] = []
-    orders = sorted(set(permutations("aabb")))
-    cases = product(["one", "three"], ["SET write_id = {}", "SELECT {}"], orders)
-    for number, (size, b_first, order) in enumerate(cases):
-        for attempt in "12":
-            # A write without a name is a new one each time.
-            rows = {"a": f"a:{number}", "b": f"b{attempt * ('SELECT' in b_first)}:{number}"}
-            insert = "INSERT INTO readings VALUES ({})"
-            steps = {"a": ["SET write_id = {}", insert], "b": [b_first, insert]}
-            with connect(pool, size) as a, connect(pool, size) as b:
-                for client in order:
-                    step = steps[client].pop(0)
-                    try:
-                        (a if client == "a" else b).execute(
-                            step.format(f"'{rows[client]}'").encode()
-                        )
-                    except psycopg.errors.ObjectNotInPrerequisiteState:
-                        assert order[0] != order[1]
-                    else:
-                        confirmed += [rows[client]] * (step == insert)
-    assert saved(pool) == sorted(set(confirmed))
-
-
-def test_a_name_does_not_replace_another_clients(pool: str) -> None:
+def test_a_name_that_is_set_apart_is_refused_and_reaches_no_write(pool: str) -> None:
     with connect(pool, "one") as a, connect(pool, "one") as b:
-        a.execute("SET write_id = 'a:1'")
-        for _ in range(2):
-            b.execute("SET write_id = 'b:1'; INSERT INTO readings VALUES ('b')")
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="SET LOCAL"):
-            a.execute("INSERT INTO readings VALUES ('a')")
-        assert saved(pool) == ["b"]
-        for client, row in [(a, "a"), (b, "b")] * 2:
-            client.execute(f"SET write_id = '{row}:1'".encode())
-            client.execute(f"INSERT INTO readings VALUES ('{row}')".encode())
+        a.execute("SET write_id = 'a:1'; INSERT INTO readings VALUES ('a')")
+        with pytest.raises(psycopg.errors.NoActiveSqlTransaction):
+            a.execute("SET write_id = 'a:1'")
+        b.execute("INSERT INTO readings VALUES ('b')")
     assert saved(pool) == ["a", "b"]
-
-
-def test_a_write_is_refused_on_another_connection_than_its_name(pool: str) -> None:
-    with connect(pool, "three") as a, connect(pool, "three") as b:
-        a.execute("SET write_id = 'a:1'")
-        with b.transaction():
-            a.execute("SELECT 1")
-            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="SET LOCAL"):
-                a.execute("INSERT INTO readings VALUES ('a')")
-    assert saved(pool) == []
 
 
 def test_a_block_leaves_no_name_for_the_next_client(pool: str) -> None:

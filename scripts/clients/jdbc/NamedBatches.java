@@ -6,10 +6,8 @@ import java.sql.SQLException;
 /** Sends named batches to the table `t` at $URL, each twice, and prints what came of each try. */
 public final class NamedBatches {
   public static void main(String[] arguments) {
-    for (String option : new String[] {"", "&ApplicationName=loader"}) {
-      send(option, "short:1", 250, true);
-      send(option, "long:1", 1000, true);
-      send(option, "long:1", 1000, false);
+    for (boolean autoCommit : new boolean[] {true, false, false}) {
+      send("", "long:1", 1000, autoCommit);
     }
     for (boolean autoCommit : new boolean[] {true, false, false}) {
       send("&ApplicationName=loader&preferQueryMode=simple", "simple:1", 3, autoCommit);

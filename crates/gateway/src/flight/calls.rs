@@ -31,7 +31,7 @@ pub fn query(
     Box::pin(async move {
         let mut call = Call::begin(&request).await?;
         let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
+            call.transaction().check_id(command.transaction_id.as_ref())?;
             call.run_text(&command.query).await
         };
         let outcome = outcome.await;
@@ -85,7 +85,7 @@ pub fn update(
     Box::pin(async move {
         let mut call = Call::begin(&request).await?;
         let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
+            call.transaction().check_id(command.transaction_id.as_ref())?;
             call.run_text(&command.query).await?.count().await
         };
         let outcome = outcome.await;
@@ -114,7 +114,7 @@ pub fn prepare(
     Box::pin(async move {
         let (name, mut call) = (name_in(&request), Call::resume(&request).await?);
         let outcome = async {
-            call.check_text(&command.query, command.transaction_id.as_ref())?;
+            call.transaction().check_id(command.transaction_id.as_ref())?;
             call.prepare(command.query).await
         };
         let outcome = outcome.await;

@@ -269,7 +269,7 @@ impl Call {
     }
 
     /// The header names the first write that a text does not roll back. That holds even if a COMMIT,
-    /// ROLLBACK or RESET before it removes the name, or brings back one that the session had.
+    /// ROLLBACK or RESET before it removes the name.
     fn keep_name(&mut self, next: &Statement) -> Result<()> {
         let Some(header) = self.header.clone().filter(|it| !it.is_empty()) else { return Ok(()) };
         let connection = &self.session.connection;
@@ -437,12 +437,6 @@ impl Call {
         status(error)
     }
 
-    /// Refuses a text that is meant for a transaction which is not the open one.
-    pub fn check_text(&mut self, sql: &str, transaction: Option<&Bytes>) -> Result<()> {
-        let checked = self.transaction().check_id(transaction);
-        checked.inspect_err(|_| self.connection().note_write(attempts_write(sql)))
-    }
-
     /// Runs a text's statements, and returns the outcome of the last.
     pub async fn run_text(&mut self, sql: &str) -> Result<Outcome> {
         self.run_part(sql, true).await
@@ -453,19 +447,13 @@ impl Call {
         let mut statements = self.connection().parse(sql.as_bytes()).await?.into_iter();
         let mut outcome = Outcome::Count(0);
         while let Some(statement) = statements.next() {
-            let step = async {
-                outcome.count().await?;
-                self.interrupt.arm(self.session.connection.settings().statement_timeout);
-                self.open_block()?;
-                self.keep_name(&statement)?;
-                let is_last = ends_call && statement.is_last(statements.as_slice());
-                let prepared =
-                    self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
-                self.run(&prepared, Vec::new(), is_last).await
-            };
-            let step = step.await;
-            outcome = step
-                .inspect_err(|_| self.connection().note_write(statements.any(|s| s.is_write())))?;
+            outcome.count().await?;
+            self.interrupt.arm(self.session.connection.settings().statement_timeout);
+            self.open_block()?;
+            self.keep_name(&statement)?;
+            let is_last = ends_call && statement.is_last(statements.as_slice());
+            let prepared = self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
+            outcome = self.run(&prepared, Vec::new(), is_last).await?;
         }
         Ok(outcome)
     }
@@ -562,8 +550,7 @@ impl Call {
 
     /// Replaces a statement's parameters, if any are sent. They may have come in an earlier call.
     pub async fn bind(&mut self, handle: &Bytes, batches: Incoming) -> Result<()> {
-        let bound = self.interrupt.clone().guard(self.take_parameters(handle, batches)).await;
-        bound.inspect_err(|_| self.note_attempt(handle))
+        self.interrupt.clone().guard(self.take_parameters(handle, batches)).await
     }
 
     /// Refuses to run a write with parameters that came as a stream, whose source may have failed.
@@ -575,7 +562,6 @@ impl Call {
         if has_commit || batches < 2 || !attempts_write(sql) {
             return Ok(());
         }
-        self.note_attempt(handle);
         Err(Code::INVALID_PARAMETER.error(
             "parameters that are cut short look like whole ones, so send them as one batch, \
              or use a transaction",
@@ -589,12 +575,6 @@ impl Call {
             let is_named = !name.is_ok_and(|name| name.is_none_or(|name| name.is_empty()));
             stored.awaits_name |= is_named && attempts_write(&stored.sql);
         }
-    }
-
-    /// A write uses up its name even if it fails before it runs.
-    fn note_attempt(&mut self, handle: &Bytes) {
-        let is_write = self.session.stored(handle).is_ok_and(|it| attempts_write(&it.sql));
-        self.connection().note_write(is_write);
     }
 
     async fn take_parameters(&mut self, handle: &Bytes, mut batches: Incoming) -> Result<()> {
@@ -619,11 +599,6 @@ impl Call {
 
     /// Runs a statement once for each row of its parameters.
     pub async fn run_prepared(&mut self, handle: &Bytes) -> Result<Outcome> {
-        let outcome = self.run_for_each_row(handle).await;
-        outcome.inspect_err(|_| self.note_attempt(handle))
-    }
-
-    async fn run_for_each_row(&mut self, handle: &Bytes) -> Result<Outcome> {
         let has_header = self.header.as_ref().is_some_and(|it| !it.is_empty());
         let is_named = has_header || self.connection().settings().write_id.is_some();
         let stored = self.session.stored(handle)?;

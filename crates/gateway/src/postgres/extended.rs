@@ -52,9 +52,6 @@ impl Named {
 }
 
 impl Portal {
-    pub fn is_waiting_write(&self) -> bool {
-        self.parameters.is_some() && self.statement.is_write()
-    }
 }
 
 impl Client {
@@ -183,8 +180,7 @@ impl Client {
         let (statement, formats) = match (body.byte()?, body.string()?) {
             (b'S', name) => {
                 let statement = self.statement(&name)?;
-                let known = statement.prepared.check_describable();
-                known.inspect_err(|_| self.connection.note_write(statement.is_write()))?;
+                statement.prepared.check_describable()?;
                 self.wire.send(ParameterDescription::new(statement.parameter_oids.clone()));
                 (statement, Formats::default())
             }
@@ -250,9 +246,7 @@ impl Client {
         let matters = match statement {
             Statement::CopyFrom { .. } => false,
             _ if statement.is_write() => return self.transaction_ends_next().await,
-            Statement::Define(_)
-            | Statement::DiscardAll
-            | Statement::Set { is_local: true, .. } => true,
+            Statement::Define(_) | Statement::DiscardAll => true,
             _ => self.connection.settings().write_id.is_some(),
         };
         Ok(matters

@@ -20,7 +20,7 @@ pub fn has_sent(parameters: &[(String, String)]) -> bool {
 }
 
 impl Client {
-    /// In the extended protocol only a long batch is split. No other driver asks a write for one row.
+    /// No other driver asks a write for one row.
     pub(super) fn check_not_split(&mut self, statement: &Statement, limit: u64) -> Result<()> {
         self.executed += 1;
         if self.executed > MAX_NAMED_STATEMENTS
@@ -29,20 +29,6 @@ impl Client {
             && (limit == 1 && statement.is_write() || self.is_jdbc()?)
         {
             return Err(split(&format!("a batch of over {MAX_NAMED_STATEMENTS} statements")));
-        }
-        Ok(())
-    }
-
-    /// In the simple protocol each statement of a batch is a text, and runs even if the one before has
-    /// failed. So it is the name that is refused, if it ends its text and would wait for the next.
-    pub(super) fn check_last_of_text(&self, statement: &Statement) -> Result<()> {
-        let Statement::Set { values, is_local: false } = statement else { return Ok(()) };
-        let mut names = values.iter().filter(|it| it.0 == "write_id").flat_map(|it| &it.1);
-        if names.any(|name| !name.is_empty())
-            && self.connection.block() == Block::None
-            && self.is_jdbc()?
-        {
-            return Err(split("any batch, under this preferQueryMode,"));
         }
         Ok(())
     }

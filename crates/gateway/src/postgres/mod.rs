@@ -68,10 +68,7 @@ enum State {
     /// Messages of the extended protocol have come since the last Sync.
     Pipeline,
     /// One of them has failed, and the rest are dropped.
-    Skipping {
-        /// Whether a Parse of the unnamed statement was among those.
-        has_unnamed: bool,
-    },
+    Skipping,
 }
 
 /// Accepts connections until the gateway closes.
@@ -172,10 +169,7 @@ impl Client {
             match (tag, self.state) {
                 (b'X', _) => break,
                 (b'S', _) | (_, State::Ready | State::Pipeline) => {}
-                (_, State::Skipping { .. }) => {
-                    self.skip(tag, body);
-                    continue;
-                }
+                (_, State::Skipping) => continue;,
             }
             let working = self.connection.session().work();
             if let Err(error) = self.handle(tag, refusal.map(|()| body)).await {
@@ -224,46 +218,15 @@ impl Client {
 
     /// Fails the transaction and tells the client, or returns the error if it ends the connection.
     fn report(&mut self, error: Error) -> Result<()> {
-        let undone = self
-            .portals
-            .extract_if(|_, it| !self.connection.precedes_savepoint(it.savepoints_made));
-        let writes = undone.filter(|(_, it)| it.is_waiting_write()).count();
-        self.connection.note_write(writes > 0);
+        self.portals.retain(|_, it| self.connection.precedes_savepoint(it.savepoints_made));
         let error = self.connection.fail(error);
         if self.wire.is_broken {
             return Err(error);
         }
         self.send_notices();
         self.wire.send(ErrorResponse::new(fields("ERROR", error)));
-        (self.state, self.wire.is_awaited) = (State::Skipping { has_unnamed: false }, true);
+        (self.state, self.wire.is_awaited) = (State::Skipping, true);
         Ok(())
-    }
-
-    /// Drops a message that follows a failed one. A write uses up its name all the same.
-    fn skip(&mut self, tag: u8, body: Body) {
-        let is_write = self.is_skipped_write(tag, body);
-        self.connection.note_write(is_write.unwrap_or(false));
-    }
-
-    fn is_skipped_write(&mut self, tag: u8, mut body: Body) -> Result<bool> {
-        if !matches!(tag, b'Q' | b'P' | b'B') {
-            return Ok(false);
-        }
-        let is_write = |sql: &[u8]| attempts_write(&String::from_utf8_lossy(sql));
-        let (first, has_unnamed) = (body.raw_string()?, State::Skipping { has_unnamed: true });
-        Ok(match tag {
-            b'Q' => is_write(&first),
-            b'P' => {
-                if first.is_empty() {
-                    self.state = has_unnamed;
-                }
-                is_write(&body.raw_string()?)
-            }
-            _ => match body.string()? {
-                name if name.is_empty() && self.state == has_unnamed => false,
-                name => self.statements.get(&name).is_some_and(|it| it.is_write()),
-            },
-        })
     }
 
     async fn query(&mut self, mut body: Body) -> Result<()> {
@@ -278,13 +241,8 @@ impl Client {
             self.wire.leave_batch().await?;
         }
         while let Some(statement) = statements.next() {
-            let (is_write, is_last) =
-                (statement.is_write(), statement.is_last(statements.as_slice()));
-            if let Err(error) = self.simple_statement(statement, is_last).await {
-                self.connection
-                    .note_write(is_write || statements.any(|skipped| skipped.is_write()));
-                return Err(error);
-            }
+            let is_last = statement.is_last(statements.as_slice());
+            self.simple_statement(statement, is_last).await?;
             self.pause().await?;
             self.interrupt.arm(self.connection.settings().statement_timeout);
         }
@@ -292,9 +250,6 @@ impl Client {
     }
 
     async fn simple_statement(&mut self, statement: Statement, is_last: bool) -> Result<()> {
-        if is_last {
-            self.check_last_of_text(&statement)?;
-        }
         let Self { wire, interrupt, connection, .. } = self;
         let prepared = wait(wire, interrupt, pin!(connection.prepare(statement, &[]))).await?;
         if !prepared.parameters.is_empty() {
@@ -344,9 +299,6 @@ impl Client {
             self.wire.send(ParameterStatus::new(name.into(), value.into()));
         }
         self.told = Some(settings.clone());
-        if let Some((name, value)) = self.connection.take_mark() {
-            self.wire.send(ParameterStatus::new(name.into(), value));
-        }
         self.wire.send(ReadyForQuery::new(match self.connection.block() {
             Block::None => TransactionStatus::Idle,
             Block::Open => TransactionStatus::Transaction,

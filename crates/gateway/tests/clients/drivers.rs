@@ -81,14 +81,14 @@ async fn a_named_binary_copy_is_saved_once_and_says_where() {
     let types = [Type::INT4, Type::FLOAT8];
     let mut places = Vec::new();
     for _ in 0..2 {
-        client.batch_execute("SET write_id = 'p:1'").await.unwrap();
+        client.batch_execute("BEGIN; SET write_id = 'p:1'").await.unwrap();
         let sink = client.copy_in("COPY t FROM STDIN (FORMAT binary)").await.unwrap();
         let mut writer = pin!(BinaryCopyInWriter::new(sink, &types));
         for id in 0..1250 {
             writer.as_mut().write(&[&id, &(id % 2 == 0).then_some(0.5)]).await.unwrap();
         }
         assert_eq!(writer.finish().await.unwrap(), 1250);
-        places.push(ask(&client, "SHOW last_write").await);
+        places.push(ask(&client, "COMMIT; SHOW last_write").await);
     }
     let summary = "SELECT count(*), sum(v), min(_region || '/' || _position) FROM t";
     assert_eq!(ask(&client, summary).await, format!("1250|312.5|{}", places[0]));
@@ -102,7 +102,7 @@ async fn a_named_binary_copy_is_saved_once_and_says_where() {
 async fn a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column() {
     let (server, client) = Server::with("CREATE TABLE t (id int)").await;
     let copy = async |name: &str| {
-        client.batch_execute(&format!("SET write_id = '{name}'")).await.unwrap();
+        client.batch_execute(&format!("ROLLBACK; BEGIN; SET write_id = '{name}'")).await.unwrap();
         let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await?);
         // More follows the piece that fails.
         for _ in 0..3 {
@@ -111,11 +111,11 @@ async fn a_named_copy_is_a_repeat_even_if_its_table_has_gained_a_column() {
         sink.finish().await
     };
     assert_eq!(copy("p:1").await.unwrap(), 300_000);
-    client.batch_execute("ALTER TABLE t ADD COLUMN more int").await.unwrap();
+    client.batch_execute("COMMIT; ALTER TABLE t ADD COLUMN more int").await.unwrap();
     assert_eq!(copy("p:1").await.unwrap(), 0);
-    assert_eq!(ask(&client, "SHOW last_write_was_repeat").await, "on");
+    assert_eq!(ask(&client, "COMMIT; SHOW last_write_was_repeat").await, "on");
     assert_eq!(code(copy("p:2").await.unwrap_err()), "22P04");
-    assert_eq!(ask(&client, "SELECT count(*) FROM t").await, "300000");
+    assert_eq!(ask(&client, "ROLLBACK; SELECT count(*) FROM t").await, "300000");
     server.stop().await;
 }
 
@@ -124,15 +124,15 @@ async fn a_statement_that_no_longer_fits_can_be_prepared_and_run_only_as_a_repea
     let (server, client) =
         Server::with("CREATE TABLE t (id int); CREATE TABLE u AS SELECT 7 AS id").await;
     let prepare = async |name: &str| {
-        client.batch_execute(&format!("SET write_id = '{name}'")).await.unwrap();
+        client.batch_execute(&format!("ROLLBACK; BEGIN; SET write_id = '{name}'")).await.unwrap();
         client.prepare_typed("INSERT INTO t SELECT * FROM u WHERE id = $1", &[Type::INT4]).await
     };
     assert_eq!(client.execute(&prepare("p:1").await.unwrap(), &[&7]).await.unwrap(), 1);
-    client.batch_execute("ALTER TABLE u ADD COLUMN more int").await.unwrap();
+    client.batch_execute("COMMIT; ALTER TABLE u ADD COLUMN more int").await.unwrap();
     let misfit = prepare("p:1").await.unwrap();
     assert_eq!(client.execute(&misfit, &[&7]).await.unwrap(), 0);
-    assert_eq!(ask(&client, "SHOW last_write_was_repeat").await, "on");
-    client.batch_execute("SET write_id = 'p:2'").await.unwrap();
+    assert_eq!(ask(&client, "COMMIT; SHOW last_write_was_repeat").await, "on");
+    client.batch_execute("BEGIN; SET write_id = 'p:2'").await.unwrap();
     assert_eq!(code(client.execute(&misfit, &[&7]).await.unwrap_err()), "42601");
     assert_eq!(code(prepare("p:2").await.unwrap_err()), "42601");
     server.stop().await;

@@ -576,21 +576,6 @@ async fn a_query_that_fails_on_a_row_fails_its_transaction() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_write_whose_parameters_are_refused_uses_up_its_name() {
-    let (server, _sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let mut client = connect(&server).await;
-    let mut insert = client.prepare("INSERT INTO t VALUES ($1)".into(), None).await.unwrap();
-    let bytes = Arc::new(BinaryArray::from_iter_values([b"\xff"])) as ArrayRef;
-    insert.set_parameters(RecordBatch::try_from_iter([("$1", bytes)]).unwrap()).unwrap();
-    run(&mut client, "SET write_id = 'p:1'").await;
-    insert.execute_update().await.unwrap_err();
-    run(&mut client, "INSERT INTO t VALUES (1)").await;
-    ingest(&mut client, "p:1", vec![ids(&[Some(2)])]).await.unwrap();
-    assert_eq!(run(&mut client, "SELECT id FROM t ORDER BY id").await, "1|2");
-    server.stop().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn ingests_with_and_without_nulls_commit_together() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
@@ -689,7 +674,7 @@ async fn a_header_names_the_write_whatever_comes_before_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_header_overrules_a_name_that_earlier_calls_have_left() {
+async fn a_header_names_a_write_behind_the_end_of_an_earlier_calls_block() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
     let mut client = connect(&server).await;
     client.handshake("tidemark", "tide").await.unwrap();
@@ -701,9 +686,7 @@ async fn a_header_overrules_a_name_that_earlier_calls_have_left() {
         ("COMMIT; SET write_id = 'own:1'", "own:1"),
     ];
     for (n, (start, saved_as)) in cases.into_iter().enumerate() {
-        for text in [&format!("SET write_id = 'left:{n}'"), "BEGIN; SAVEPOINT a"] {
-            client.execute_update(text.into(), None).await.unwrap();
-        }
+        client.execute_update("BEGIN; SAVEPOINT a".into(), None).await.unwrap();
         let write = format!("INSERT INTO t VALUES ({n}); COMMIT");
         for (text, name) in [(format!("{start}; {write}"), &*format!("p:{n}")), (write, saved_as)] {
             let mut caller = client.clone();
@@ -875,7 +858,6 @@ async fn a_setting_without_a_handshake_is_given_the_token_that_shows_a_reconnect
         ("SELECT 1", false),
         ("SET LOCAL TIME ZONE 'Europe/Oslo'", false),
         ("SET TIME ZONE 'Europe/Oslo'", true),
-        ("SET write_id = 'p:1'", true),
         ("CREATE TEMP TABLE t (n int)", true),
     ];
     for (query, has_token) in cases {

@@ -172,31 +172,21 @@ async fn malformed_input_costs_at_most_its_own_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_write_that_a_pipeline_skips_uses_up_its_name() {
+async fn a_name_ends_with_its_pipeline() {
     let (server, client) = Server::with("CREATE TABLE t (a int)").await;
     let mut raw = Raw::connect(&server).await;
-    let (insert, failure) = ("INSERT INTO t VALUES (0)", bind("SELECT nothing"));
-    raw.send(&[message(b'P', format!("s\0{insert}\0\0\0").as_bytes()), sync()]).await;
-    let pipelines = [
-        [failure.clone(), bind(insert), execute(0)],
-        [failure.clone(), message(b'B', b"\0s\0\0\0\0\0\0\0"), execute(0)],
-        [bind(insert), failure.clone(), execute(0)],
-    ];
-    for (number, pipeline) in (1..).zip(pipelines) {
-        let name = query(&format!("SET write_id = 'p:{number}'"));
-        raw.send(std::slice::from_ref(&name)).await;
-        assert!(raw.send(&[pipeline.concat(), sync()]).await.ends_with("E(42703) S Z(I)"));
-        raw.send(&[query("INSERT INTO t VALUES (NULL)")]).await;
-        raw.send(&[name]).await;
-        raw.send(&[query(&format!("INSERT INTO t VALUES ({number})"))]).await;
+    let [name, insert] = ["SET write_id = 'p:1'", "INSERT INTO t VALUES (1)"]
+        .map(|it| [bind(it), execute(0)].concat());
+    assert_eq!(raw.send(&[name.clone(), sync()]).await, "1 2 C(SET) E(25P01) Z(I)");
+    let failed = raw.send(&[name.clone(), bind("SELECT nothing"), insert.clone(), sync()]).await;
+    assert!(failed.ends_with("E(42703) Z(I)"), "{failed}");
+    for _ in 0..2 {
+        raw.send(&[name.clone(), insert.clone(), sync()]).await;
+        raw.send(&[query("INSERT INTO t VALUES (10)")]).await;
     }
-    assert_eq!(ask(&client, "FLUSH; SELECT count(*), sum(a) FROM t").await, "6|6");
-
-    // A skipped query leaves the name for the write that it was set for.
-    raw.send(&[query("SET write_id = 'p:3'")]).await;
-    raw.send(&[failure, bind("SELECT 1"), execute(0), sync()]).await;
-    raw.send(&[query("INSERT INTO t VALUES (3)")]).await;
-    assert_eq!(ask(&client, "FLUSH; SELECT count(*), sum(a) FROM t").await, "6|6");
+    assert_eq!(ask(&client, "FLUSH; SELECT sum(a) FROM t").await, "21");
+    let refusal = server.connect("options='-c write_id=p:2'").await.map(drop).unwrap_err();
+    assert_eq!(code(refusal), "25P01");
     server.stop().await;
 }
 

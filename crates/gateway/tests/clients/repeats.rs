@@ -16,6 +16,7 @@ async fn named_definitions_take_effect_once() {
         "BEGIN; SET write_id = '@'; %; COMMIT",
         "SET write_id = '@'; BEGIN; %; COMMIT",
         "SET LOCAL write_id = '@'; %",
+        "SET write_id = '@'; %",
     ];
     for (number, form) in (1..).zip(forms) {
         let named = |sql: &str| form.replace('@', &format!("{sql}:{number}")).replace('%', sql);
@@ -41,34 +42,7 @@ async fn named_definitions_take_effect_once() {
         let late = format!("BEGIN; {swap}; SET LOCAL write_id = 'late:1'; COMMIT");
         assert_eq!(ask(&client, &late).await, "");
     }
-    // A name that waits for rows would not cover it.
-    assert_eq!(ask(&client, "SET write_id = 'apart:1'").await, "");
-    assert_eq!(ask(&client, swap).await, "0A000");
-    assert_eq!(ask(&client, "SELECT n FROM live").await, "1");
-    server.stop().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_rest_of_a_batch_is_refused_after_its_first_write_was_a_repeat() {
-    let (server, client) = Server::with("CREATE TABLE t (n int)").await;
-    let batch = async |name: &str, rows: &[i32]| {
-        let (client, mut codes) = (server.connect("").await.unwrap(), Vec::new());
-        assert_eq!(ask(&client, &format!("SET write_id = '{name}'")).await, "");
-        for row in rows {
-            codes.push(
-                ask(&client, &format!("SET LOCAL jit = off; INSERT INTO t VALUES ({row}); FLUSH"))
-                    .await,
-            );
-        }
-        codes
-    };
-    assert_eq!(batch("job:1", &[1, 2, 3]).await, ["", "", ""]);
-    assert_eq!(batch("job:1", &[1, 2, 3]).await, ["", "55000", "55000"]);
-    // What follows a repeat is new if nothing followed its first try.
-    assert_eq!(batch("job:2", &[4]).await, [""]);
-    assert_eq!(batch("job:2", &[4, 5]).await, ["", ""]);
-    assert_eq!(batch("job:2", &[4, 5]).await, ["", "55000"]);
-    assert_eq!(ask(&client, "FLUSH; SELECT n FROM t ORDER BY n").await, "1;2;3;4;5");
+    assert_eq!(ask(&client, "SELECT n FROM live").await, "0");
     server.stop().await;
 }
 
@@ -118,8 +92,6 @@ async fn rows_are_no_repeat_of_definitions_with_the_same_name() {
     for sql in [create, insert, create, insert] {
         assert_eq!(ask(&client, &format!("SET LOCAL write_id = 'job:1'; {sql}")).await, "");
     }
-    assert_eq!(ask(&client, &format!("BEGIN; SET write_id = 'job:2'; {create}; COMMIT")).await, "");
-    assert_eq!(ask(&client, insert).await, "55000");
     assert_eq!(ask(&client, "SELECT n FROM t").await, "1");
     server.stop().await;
 }
@@ -157,20 +129,6 @@ async fn no_write_goes_without_a_name_that_a_rollback_to_a_savepoint_has_undone(
     }
     run_each(&client, &["INSERT INTO t VALUES (18)"]).await;
     assert_eq!(ask(&client, "SELECT count(*), count(DISTINCT n), min(n) FROM t").await, "19|19|0");
-    server.stop().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn only_a_poolers_date_style_ends_a_waiting_name() {
-    let (server, client) = Server::with("CREATE TABLE t (n int)").await;
-    let own = ["SET DateStyle = 'ISO';", "set datestyle to iso, mdy", "SET DATESTYLE TO 'ISO'"];
-    let poolers = ["SET DateStyle='ISO';", "SET TimeZone TO 'UTC';SET DateStyle TO 'ISO, MDY';"];
-    let cases = own.map(|it| (it, "")).into_iter().chain(poolers.map(|it| (it, "55000")));
-    for (n, (set, code)) in cases.enumerate().flat_map(|it| [it, it]) {
-        run_each(&client, &[&format!("SET write_id = 'job:{n}'"), set]).await;
-        assert_eq!(ask(&client, &format!("INSERT INTO t VALUES ({n})")).await, code, "{set}");
-    }
-    assert_eq!(ask(&client, "SELECT n FROM t ORDER BY n").await, "0;1;2");
     server.stop().await;
 }
 

@@ -34,14 +34,12 @@ impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.name_definitions()?;
+        self.check_name_is_used()?;
         self.transaction.name_use.lacks_rows = self.name_of_definitions().is_some();
         if self.transaction.repeat.is_some() {
             Box::pin(self.check_repeat()).await?;
         } else if self.transaction.name_use.lacks_rows {
             Box::pin(self.find_first_try()).await?;
-        }
-        if self.may_continue_batch() {
-            Box::pin(self.check_batch_is_new()).await?;
         }
         let stake = self.await_turns_to_commit().await;
         let outcome = match self.is_one_write()? {
@@ -59,7 +57,6 @@ impl Connection {
 
     /// Saves the transaction's rows and its name, as the commit of these definitions if there are any.
     async fn save(&mut self, definitions: Option<TransactionId>) -> Result<()> {
-        self.note_start_of_batch();
         self.end_repeat()?;
         let ticket = if definitions.is_none() { self.await_admission().await? } else { None };
         if self.has_unsaved_writes() {
@@ -71,8 +68,6 @@ impl Connection {
         let is_write =
             definitions.is_none() || !unsaved.bindings.is_empty() || self.names_definitions();
         let (mut write, name) = (unsaved.finish()?, name.filter(|_| is_write));
-        // Left set, a name that is saved would drop the next write, whatever brought these rows.
-        self.note_write(name.is_some());
         let unsure = self.transaction.ingest.filter(|it| name.is_some() && !it.is_whole);
         let Unsaved { deletions, mut memory, spool, .. } = unsaved;
         let rows = write.rows() + spool.as_ref().map_or(0, |it| it.rows());

@@ -105,8 +105,6 @@ pub struct Connection {
     last_write: Option<Saved>,
     /// Whether its next write has already waited for a batch period to start.
     pub has_waited: bool,
-    naming: naming::Naming,
-    reported_mark: Option<u64>,
     last_read_epoch: Option<Epoch>,
     commits: u64,
     /// The view that the running CREATE waits for.
@@ -154,7 +152,7 @@ impl Connection {
         Self {
             producer: format!("connection {:x}", tidemark_base::env::random()),
             transaction: Transaction::new(&settings),
-            initial_settings: Settings { write_id: None, ..settings.clone() },
+            initial_settings: settings.clone(),
             settings,
             shared,
             admitted,
@@ -163,8 +161,6 @@ impl Connection {
             unread_writes: BTreeMap::new(),
             last_write: None,
             has_waited: false,
-            naming: Default::default(),
-            reported_mark: None,
             last_read_epoch: None,
             commits: 0,
             unfilled_view: None,
@@ -196,9 +192,7 @@ impl Connection {
             Ok(sql) if sql.len() > MAX_INLINE_SQL_BYTES => self.parse_long(sql.into()).await,
             sql => sql.and_then(statement::parse),
         };
-        parsed.inspect(|statements| self.show_text(sql, statements)).inspect_err(|_| {
-            self.note_write(statement::attempts_write(&String::from_utf8_lossy(sql)))
-        })
+        parsed.inspect(|statements| self.show_text(sql, statements))
     }
 
     async fn parse_long(&self, sql: Arc<str>) -> Result<Vec<Statement>> {
@@ -246,7 +240,6 @@ impl Connection {
         self.session().begin_statement(prepared.shown.clone());
         self.note_write(statement.is_write());
         self.check_not_failed(statement)?;
-        self.naming.note_statement(statement);
         // A statement with a plan is checked once that is bound.
         if !matches!(statement, Statement::Planned(..) | Statement::Rollback) {
             self.authorize(|_| Ok(())).await?;
@@ -301,10 +294,7 @@ impl Connection {
             Statement::Set { values, is_local } => values
                 .iter()
                 .try_for_each(|(name, value)| match (&**name, value.as_deref()) {
-                    ("write_id", Some(name)) => self.set_name(name, *is_local, is_last),
-                    (_, Some(value)) if name.eq_ignore_ascii_case(naming::CARRIER) => {
-                        self.set_carrier(value, *is_local)
-                    }
+                    ("write_id", Some(name)) => self.set_name(name),
                     (_, value) => self.set(name, value, *is_local),
                 })
                 .map(done("SET")),

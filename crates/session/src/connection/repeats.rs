@@ -200,7 +200,6 @@ impl Connection {
         if let Some((first, Ingest { rows, .. })) = saved.first_rows.zip(self.transaction.ingest)
             && first < rows
         {
-            self.naming.in_doubt = None;
             return Err(WRONG_ROW_COUNT.error(format!(
                 "rows are missing: this ingest has {rows}, but the one that saved its write_id ended \
                  after {first}; this one has changed nothing, so send the rest under another name"
@@ -208,7 +207,7 @@ impl Connection {
         }
         let newest = self.unread_writes.entry(at.region).or_default();
         *newest = at.position.max(*newest);
-        (self.last_write, self.naming.in_doubt) = (Some(saved), None);
+        self.last_write = Some(saved);
         if let Some(name) = self.settings.write_id.as_ref().filter(|_| is_repeat) {
             let name = excerpt(name);
             self.late_rows = Default::default();

@@ -11,6 +11,7 @@ use tidemark_ingest::copy::is_utf8;
 use tidemark_node::Setting;
 use tidemark_storage::MAX_NAME_BYTES;
 
+use super::transaction::NO_ACTIVE_TRANSACTION;
 use crate::pg_catalog::shown as quote_if_needed;
 use tidemark_sql::statement::ISOLATION_LEVELS;
 use tidemark_sql::value::{Zone, excerpt, parse_boolean, parse_duration};
@@ -148,7 +149,10 @@ impl Settings {
 
     /// Takes a value that no SQL parser has read, so that a path's names have yet to be folded.
     pub fn set_at_login(&mut self, name: &str, value: &str) -> Result<()> {
-        if find(name)?.0 != "search_path" {
+        if find(name)?.0 == "write_id" && !value.is_empty() {
+            let message = "write_id names only its own transaction, so a login cannot have one";
+            return Err(NO_ACTIVE_TRANSACTION.error(message));
+        } else if find(name)?.0 != "search_path" {
             return self.set(name, value);
         }
         let mut parts: Vec<_> = value.split('"').map(String::from).collect();

@@ -27,9 +27,7 @@ pub fn columns(name: &str) -> Vec<Column> {
 impl Connection {
     /// Whether a new connection of its role would have other settings, or lack its temporary tables.
     pub fn has_own_settings(&self) -> bool {
-        self.temporary.is_some()
-            || self.settings.write_id.is_some()
-            || self.settings.texts != self.initial_settings.texts
+        self.temporary.is_some() || self.settings.texts != self.initial_settings.texts
     }
 
     /// Changes a setting, or with no value resets it.
@@ -58,9 +56,6 @@ impl Connection {
             _ => {}
         }
         transaction.name_use.chosen.take_if(|_| name == "write_id");
-        if name == "write_id" && value.is_none_or(str::is_empty) {
-            self.naming = Default::default();
-        }
         let value = value.map_or_else(|| self.initial_settings.get(name), Ok)?;
         match &mut transaction.lasting_settings {
             Some(lasting) if !is_local => lasting.set(name, value)?,
@@ -88,7 +83,7 @@ impl Connection {
         let write_id = self.settings.write_id.take().filter(|_| is_name_fixed(&self.transaction));
         self.transaction.name_use.chosen.take_if(|_| write_id.is_none());
         self.settings = Settings { write_id, ..self.initial_settings.clone() };
-        (self.transaction.lasting_settings, self.naming) = Default::default();
+        self.transaction.lasting_settings = None;
         Ok(())
     }
 

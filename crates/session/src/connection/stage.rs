@@ -55,7 +55,6 @@ impl Connection {
     pub fn fail(&mut self, error: Error) -> Error {
         self.shared.counters.errors.add(1);
         let error = self.stage().report(error);
-        self.note_failure(&error);
         self.abort();
         (self.unfilled_view, self.being_filled) = (None, None);
         error

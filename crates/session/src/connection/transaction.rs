@@ -38,7 +38,7 @@ pub struct Transaction {
     pub has_begun: bool,
     /// The epoch that REPEATABLE READ holds, from its first read, catalog query or keyed write on.
     pub held: Option<Arc<Snapshot>>,
-    /// Whether it has tried to write. If so, it uses up `write_id` however it ends.
+    /// Whether it has tried to write. That fixes its `write_id`.
     pub is_writing: bool,
     pub name_use: NameUse,
     pub unsaved: Option<Unsaved>,
@@ -178,7 +178,7 @@ impl Connection {
         self.transaction.unsaved.is_some()
     }
 
-    /// Records that a statement which writes was tried, even if it failed before it could run.
+    /// Records that a statement which writes was tried.
     pub fn note_write(&mut self, is_write: bool) {
         self.transaction.is_writing |= is_write;
     }
@@ -213,7 +213,6 @@ impl Connection {
         if let Some(settings) = self.transaction.lasting_settings.take() {
             self.settings = settings;
         }
-        self.leave_name();
         self.start_next();
         Ok(())
     }
@@ -248,7 +247,6 @@ impl Connection {
 
     /// Undoes the transaction. A block stays, failed, until the client ends it.
     pub(super) fn abort(&mut self) {
-        self.naming.release();
         let transaction = &mut self.transaction;
         self.settings = transaction.settings_at_start.clone();
         if transaction.block == Block::None {
@@ -263,9 +261,8 @@ impl Connection {
     }
 
     fn start_next(&mut self) {
-        if self.transaction.is_writing {
-            self.use_up_name();
-        } else if self.transaction.held.is_some() {
+        self.settings.write_id = None;
+        if !self.transaction.is_writing && self.transaction.held.is_some() {
             self.forget_conflicts();
         }
         self.transaction = Transaction::new(&self.settings);

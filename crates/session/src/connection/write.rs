@@ -465,7 +465,7 @@ impl Connection {
     /// Makes the transaction one that has a write to save, even if no rows follow: its name counts.
     pub(super) fn begin_write(&mut self) -> Result<()> {
         self.transaction.check_writable()?;
-        self.check_needs_no_name()?;
+        self.check_name_stands()?;
         self.transaction.has_begun = true;
         self.transaction.unsaved = Some(self.take_unsaved());
         Ok(())
