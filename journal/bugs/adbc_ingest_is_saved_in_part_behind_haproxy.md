@@ -1,4 +1,4 @@
-# An ADBC ingest is saved in part behind HAProxy (open)
+# An ADBC ingest is saved in part behind HAProxy
 
 **Found by.** An independent test of clients, run by a model.
 
@@ -10,4 +10,4 @@
 Waiting for the reset would be a race, and slow every ingest. Demanding a count would stop every ADBC program with `autocommit=True`.
 A proxy that passes TCP through is safe, and so is ADBC's default of `autocommit=False`.
 
-**Test.** [Its script](../../scripts/bugs/open/adbc_ingest_is_saved_in_part_behind_haproxy.py), which is expected to fail.
+**Closed.** [Every ingest needs a count or a commit](../flight-tokens.md), ADBC's too. The test is `test_an_ingest_needs_a_count_or_a_commit` (`scripts/clients/test_adbc.py`).

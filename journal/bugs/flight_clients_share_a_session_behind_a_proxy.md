@@ -17,4 +17,4 @@
 **Test.** `clients_of_one_socket_share_no_transaction_or_setting`.
 The finder's script showed the bug. The test was written with the fix, and was not run without it.
 
-**Open.** [A script](../../scripts/bugs/open/flight_clients_share_a_session_behind_a_proxy.py) shows a time zone that is shared without a handshake. A transaction that spans calls is refused there.
+**Closed.** [State belongs to a token](../flight-tokens.md). The tests are the one above, and `a_setting_without_a_handshake_serves_only_the_caller_that_takes_its_token`.

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
 
-from measure.cluster import Cluster
+from measure.cluster import HEADER, Cluster, ingest
 
 TABLE = pa.table(
     {
@@ -22,12 +22,16 @@ TABLE = pa.table(
         "at": pa.array([datetime(2027, 1, 5, tzinfo=UTC), None], pa.timestamp("us", "+00:00")),
     }
 )
+UNCOUNTED = {HEADER + "rows": "any"}
 
 
 @pytest.fixture
 def cursor(nodes: Cluster, tidemark: str) -> Iterator[dbapi.Cursor]:
+    """Its ingests are saved at once, uncounted."""
     with nodes.cursor(0) as opened:
-        yield opened
+        opened.connection.adbc_connection.set_options(**UNCOUNTED)
+        with opened.connection.cursor() as own:
+            yield own
 
 
 def rows(cursor: dbapi.Cursor, query: str) -> list[tuple[object, ...]]:
@@ -97,6 +101,24 @@ def test_the_default_is_a_transaction(cursor: dbapi.Cursor) -> None:
             assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(count,)]
 
 
+def test_an_ingest_needs_a_count_or_a_commit(nodes: Cluster, cursor: dbapi.Cursor) -> None:
+    cursor.adbc_ingest("t", TABLE)
+    with nodes.cursor(0) as writer:
+        with pytest.raises(dbapi.Error, match="22023"):
+            writer.adbc_ingest("t", TABLE, mode="append")
+        for _ in range(2):
+            ingest(writer, "t", TABLE, "p:1")
+        writer.adbc_statement.set_options(**{HEADER + "rows": "3"})
+        with pytest.raises(dbapi.Error, match="22026"):
+            writer.adbc_ingest("t", TABLE, mode="append")
+        with writer.connection.adbc_clone() as db, db.cursor() as own:
+            for _ in range(2):
+                own.execute("SET write_id = 'p:2'")
+                own.adbc_ingest("t", TABLE, mode="append")
+                db.commit()
+    assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(6,)]
+
+
 def test_a_failed_commit_leaves_no_write_outside_a_transaction(cursor: dbapi.Cursor) -> None:
     cursor.execute("CREATE TABLE k (id int PRIMARY KEY, n int); INSERT INTO k VALUES (1, 0)")
     with cursor.connection.adbc_clone() as db, db.cursor() as writer:
@@ -114,7 +136,7 @@ def test_a_failed_commit_leaves_no_write_outside_a_transaction(cursor: dbapi.Cur
 
 def basic_login(user: str, password: str | None) -> dict[str, str]:
     basic = b64encode(f"{user}:{password}".encode()).decode()
-    return {"adbc.flight.sql.authorization_header": f"Basic {basic}"}
+    return {"adbc.flight.sql.authorization_header": f"Basic {basic}"} | UNCOUNTED
 
 
 def test_a_driver_that_was_not_told_of_transactions_saves_nothing(
@@ -158,7 +180,7 @@ def test_a_driver_that_misses_its_mark_can_write(
     nodes: Cluster, cursor: dbapi.Cursor, timeout: dict[str, str]
 ) -> None:
     login = basic_login("tidemark", urlsplit(nodes.url(0)).password)
-    [basic] = login.values()
+    basic = login["adbc.flight.sql.authorization_header"]
     with dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login | timeout, autocommit=True) as db:
         # This header goes before the one that the driver took from the node's answer.
         db.adbc_connection.set_options(**{"adbc.flight.sql.rpc.call_header.authorization": basic})
@@ -222,6 +244,18 @@ def test_a_transaction_without_a_handshake_ends_with_its_socket(
             writer.adbc_ingest("t", TABLE, mode="append")
         writer.close()
     assert rows(cursor, "FLUSH; SELECT count(*) FROM t") == [(2,)]
+
+
+@pytest.mark.parametrize("autocommit", [False, True])
+def test_a_driver_without_a_handshake_takes_the_token_for_its_state(
+    nodes: Cluster, tidemark: str, autocommit: bool
+) -> None:
+    login = basic_login("tidemark", urlsplit(tidemark).password)
+    for _ in range(100):
+        db = dbapi.connect(nodes.nodes[0]["flight"], db_kwargs=login, autocommit=autocommit)
+        with db, db.cursor() as own:
+            own.execute("SET TIME ZONE 'Asia/Tokyo'")
+            assert rows(own, "SHOW timezone") == [("Asia/Tokyo",)]
 
 
 def test_a_decimal_can_have_a_negative_scale(cursor: dbapi.Cursor) -> None:

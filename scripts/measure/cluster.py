@@ -8,7 +8,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pyarrow as pa
 from adbc_driver_flightsql import dbapi
+
+HEADER = "adbc.flight.sql.rpc.call_header."
 
 
 class Cluster:
@@ -53,3 +56,11 @@ def start(
             yield Cluster(folder)
         finally:
             up.terminate()
+
+
+def ingest(cursor: dbapi.Cursor, table: str, rows: pa.Table, name: str = "") -> None:
+    """Appends rows in one call, which counts them and may name them."""
+    with cursor.connection.cursor() as own:
+        headers = {"rows": str(len(rows))} | ({"write_id": name} if name else {})
+        own.adbc_statement.set_options(**{HEADER + key: it for key, it in headers.items()})
+        own.adbc_ingest(table, rows, mode="append")

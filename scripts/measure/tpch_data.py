@@ -14,7 +14,7 @@ import pyarrow.parquet as pq
 from adbc_driver_flightsql import dbapi
 
 from measure.binary import ROOT
-from measure.cluster import Cluster
+from measure.cluster import Cluster, ingest
 
 TABLES = ["region", "nation", "supplier", "customer", "part", "partsupp", "orders", "lineitem"]
 # The first makes a bulk load, whose rows go home at once. The second does not.
@@ -139,8 +139,7 @@ def save(cursor: dbapi.Cursor, table: str, producer: str, rows: pa.Table) -> Non
     deadline = time.time() + SAVE_WITHIN_S
     while True:
         try:
-            cursor.execute(f"SET write_id = '{producer}:1'")
-            cursor.adbc_ingest(table, rows, mode="append")
+            ingest(cursor, table, rows, f"{producer}:1")
             return
         except dbapi.Error as error:
             if time.time() > deadline or not re.search("53200|4000[13]", str(error)):

@@ -27,7 +27,7 @@ fn begins(call: &HeaderMap, name: HeaderName, start: &[u8]) -> bool {
     call.get(name).is_some_and(|it| it.as_bytes().starts_with(start))
 }
 
-pub fn is_driver(call: &HeaderMap) -> bool {
+fn is_driver(call: &HeaderMap) -> bool {
     begins(call, USER_AGENT, DRIVER)
 }
 

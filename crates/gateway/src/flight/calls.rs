@@ -1,7 +1,9 @@
-//! The calls that use their socket's connection.
+//! The calls that use their token's connection.
 //!
 //! Each is a plain function that returns a boxed future. Inside an `async_trait` method the
 //! compiler proves anew that a connection is `Send`, which takes it seconds each time.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -16,7 +18,7 @@ use tidemark_query::Rows;
 use tonic::{Request, Status};
 
 use super::receipt::Receipt;
-use super::session::{Call, Outcome, Unfetched, name_in, stage_of};
+use super::session::{Call, Outcome, Unfetched, header_in, name_in, stage_of};
 use super::socket::Peer;
 use super::{
     Batches, Data, Reply, as_sent, batches, encode_schema, info_of, ingest, jdbc, schema_of, send,
@@ -100,9 +102,9 @@ pub fn ingest(
     Box::pin(async move {
         Receipt::of(&request).map_err(status)?.note_ingest();
         let mut call = Call::begin(&request).await?;
-        let is_adbc = super::adbc::is_driver(request.metadata().as_ref());
+        let rows = header_in(&request, "rows");
         let (interrupt, batches) = (call.interrupt.clone(), incoming(request)?);
-        let outcome = interrupt.guard(ingest::run(&mut call, command, batches, is_adbc)).await;
+        let outcome = interrupt.guard(ingest::run(&mut call, command, batches, rows)).await;
         call.end(outcome).await
     })
 }
@@ -161,13 +163,10 @@ pub fn update_prepared(
 ) -> BoxFuture<'static, Result<i64, Status>> {
     Box::pin(async move {
         let (mut call, handle) = (Call::begin(&request).await?, command.prepared_statement_handle);
-        let is_adbc = super::adbc::is_driver(request.metadata().as_ref());
         let batches = incoming(request)?;
         let outcome = async {
             call.bind(&handle, batches).await?;
-            if !is_adbc {
-                call.check_parameters_are_whole(&handle)?;
-            }
+            call.check_parameters_are_whole(&handle)?;
             call.run_prepared(&handle).await?.count().await
         };
         let outcome = outcome.await;
@@ -182,7 +181,9 @@ pub fn begin_transaction(
         let transaction_id = match request.extensions().get::<Peer>() {
             Some(peer) => {
                 let mut session = peer.session().await;
-                session.let_in(peer).and_then(|()| session.begin_transaction()).map_err(status)?
+                session.let_in(peer).map_err(status)?;
+                Receipt::of(&request).map_err(status)?.has_state.store(true, SeqCst);
+                session.begin_transaction().map_err(status)?
             }
             // The caller's connection is gone, as its next call will be told.
             None => Bytes::from_static(b"gone"),

@@ -22,13 +22,14 @@ use tidemark_session::connection::Stage;
 /// The messages of a driver's own calls are shorter than this.
 const MAX_PEEKED_BYTES: usize = 1024;
 
-/// Drivers make two calls by themselves, and misread their failure. Neither touches any data.
+/// Drivers make the first two calls by themselves, and misread their failure. Neither touches any data.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Purpose {
     /// If it fails, ADBC takes the server to have no transactions, and saves every statement.
     ServerInfo,
     /// It is the second half of ADBC's `commit()`, whose error would deny a commit that is saved.
     Begin,
+    Handshake,
     Other,
 }
 
@@ -62,17 +63,15 @@ where
             };
             let lacks_token = peer.clone().filter(|it| !it.has_token);
             // A token would pass for the mark of a driver that has been told.
-            let receipt = head.extensions.get::<Arc<Receipt>>().filter(|_| !is_untold).cloned();
+            let receipt = head.extensions.get::<Arc<Receipt>>().filter(|_| !is_untold || purpose == Purpose::Begin).cloned();
             if let Some(mut peer) = peer {
                 peer.is_untold = is_untold;
                 head.extensions.insert(peer);
             }
             let mut reply = service.call(http::Request::from_parts(head, body)).await?;
             marking.finish(reply.headers_mut());
-            // On a new socket, ADBC's ingest would be saved outside its transaction, or without its
-            // name. The driver takes a token from any reply, and that is refused there.
-            let has_state =
-                purpose == Purpose::Begin || receipt.is_some_and(|it| it.has_settings.load(SeqCst));
+            // The session is this caller's from now on. ADBC takes a token from any reply.
+            let has_state = receipt.is_some_and(|it| it.has_state.load(SeqCst));
             if let Some(peer) = lacks_token.filter(|_| has_state)
                 && let Ok(token) = format!("Bearer {}", peer.token()).parse()
             {
@@ -95,6 +94,7 @@ async fn find_purpose(path: &str, mut body: Body) -> (Purpose, Stage, Body) {
         Some("DoAction") => (Purpose::Begin, |message| {
             Action::decode(message).is_ok_and(|it| it.r#type == "BeginTransaction")
         }),
+        Some("Handshake") => return (Purpose::Handshake, Stage::Open, body),
         _ => return (Purpose::Other, Stage::Open, body),
     };
     let (mut frames, mut start) = (Vec::new(), Vec::new());

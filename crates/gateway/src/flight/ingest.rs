@@ -23,7 +23,7 @@ pub async fn run(
     call: &mut Call,
     mut command: CommandStatementIngest,
     mut batches: Incoming,
-    is_adbc: bool,
+    header_rows: Result<Option<String>>,
 ) -> Result<i64> {
     let named = command.options.get("write_id").map_or(Ok(()), |name| call.overrule_header(name));
     call.connection().note_write(true);
@@ -34,8 +34,9 @@ pub async fn run(
     command.table = name_of_parts(&Vec::from_iter(schema.into_iter().chain([command.table])))?;
     call.transaction().check_id(command.transaction_id.as_ref())?;
     call.check_writable()?;
-    let is_sure = is_adbc || call.connection().block() != Block::None;
-    let stated = stated_rows(&command, is_sure)?;
+    let has_commit = call.connection().block() != Block::None;
+    let header_rows = header_rows?.filter(|it| !it.is_empty());
+    let stated = stated_rows(command.options.get("rows").or(header_rows.as_ref()), has_commit)?;
     let first = batches.try_next().await?;
     let first = first.ok_or_else(|| Code::PROTOCOL_VIOLATION.error("an ingest needs a schema"))?;
     create_if_asked(call, &mut command, &first.schema()).await?;
@@ -56,7 +57,7 @@ pub async fn run(
         }
         (total, messages) = (total + count, messages + 1);
     }
-    call.connection().note_ingest(total, is_adbc || stated.is_some());
+    call.connection().note_ingest(total, stated.is_some());
     match stated {
         Some(stated) if stated != total => Err(WRONG_ROW_COUNT
             .error(format!("the ingest has {total} rows, but its option rows says {stated}"))),
@@ -68,16 +69,16 @@ pub async fn run(
     }
 }
 
-/// A client whose source fails may close the stream just as one that has finished. So it must count
-/// its rows, unless the end `is_sure`: ADBC cancels the call, and a transaction has its commit.
-fn stated_rows(command: &CommandStatementIngest, is_sure: bool) -> Result<Option<u64>> {
-    match command.options.get("rows").map(String::as_str) {
-        None if is_sure => Ok(None),
+/// A client whose source fails may close the stream just as one that has finished, and so may a proxy
+/// whose client has died. So an ingest must count its rows, or be followed by a commit.
+fn stated_rows(rows: Option<&String>, has_commit: bool) -> Result<Option<u64>> {
+    match rows.map(String::as_str) {
+        None if has_commit => Ok(None),
         Some("any") => Ok(None),
         Some(rows) if let Ok(rows) = rows.parse() => Ok(Some(rows)),
         _ => Err(Code::INVALID_PARAMETER.error(
-            "an ingest that is cut short looks like a whole one, so give its count in the option \
-             rows, or use a transaction; with rows set to any, whatever arrives is saved",
+            "an ingest that is cut short looks like a whole one, so use a transaction, as ADBC does \
+             unless autocommit=True, or give its count in the option or header rows; with rows set to any, whatever arrives is saved",
         )),
     }
 }

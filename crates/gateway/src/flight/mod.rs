@@ -1,9 +1,8 @@
 //! Arrow Flight SQL.
 //!
-//! A gRPC channel's socket is one SQL connection, whose calls run one at a time. gRPC reconnects
-//! without telling its caller, so the token from a handshake is good on its own socket only, and
-//! only a caller that sends one, or a transaction's id, may keep a block open between calls.
-//! A proxy may put several clients on one socket, so its transaction and settings serve only one token.
+//! A token is one SQL connection, whose calls run one at a time. gRPC reconnects without telling its
+//! caller, so a token is good on its own socket only. A proxy may put several clients on one socket,
+//! so only a caller that sends a token may keep a transaction or settings between calls.
 
 mod adbc;
 mod batches;
@@ -18,6 +17,7 @@ mod receipt;
 mod server;
 mod session;
 mod socket;
+mod tokens;
 mod transaction;
 
 use std::pin::Pin;
@@ -87,7 +87,7 @@ impl FlightSqlService for Service {
         &self,
         request: Request<Streaming<HandshakeRequest>>,
     ) -> Reply<Pin<Box<dyn Stream<Item = Result<HandshakeResponse, Status>> + Send>>> {
-        let token = Peer::of(&request).map_err(status)?.new_token();
+        let token = Peer::of(&request).map_err(status)?.token();
         let header =
             format!("Bearer {token}").parse().map_err(|error| status(Error::internal(error)))?;
         let reply = HandshakeResponse { protocol_version: 0, payload: token.into() };

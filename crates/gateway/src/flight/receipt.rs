@@ -30,8 +30,8 @@ const MAX_NOTICES: usize = 8;
 pub struct Receipt {
     pub saved: OnceLock<Saved>,
     pub notices: Mutex<Vec<Notice>>,
-    /// Whether the call has left its session with settings that a new one would lack.
-    pub has_settings: AtomicBool,
+    /// Whether the call has left its session with a transaction, or settings that a new one would lack.
+    pub has_state: AtomicBool,
     place: Arc<Place>,
     /// Whether the call has waited in its socket for a batch period to start.
     pub has_waited: bool,
@@ -40,11 +40,11 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn new(place: Arc<Place>) -> Arc<Self> {
-        let (saved, notices, has_settings, is_ingest) = Default::default();
+        let (saved, notices, has_state, is_ingest) = Default::default();
         Arc::new(Self {
             saved,
             notices,
-            has_settings,
+            has_state,
             has_waited: place.is_batched(),
             place,
             is_ingest,

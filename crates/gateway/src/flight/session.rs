@@ -11,6 +11,7 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Code, Error, Result};
+use tidemark_catalog::access::User;
 use tidemark_catalog::{Column, ColumnType};
 use tidemark_ingest::arrays::{check_parameters, normalize};
 use tidemark_node::Saved;
@@ -47,8 +48,6 @@ pub struct Session {
     transaction: Transaction,
     /// How often a block has ended or gone back to a savepoint.
     ends: u64,
-    /// The handshake of the last call that was let in.
-    owner: u64,
 }
 
 pub struct Unfetched {
@@ -110,23 +109,38 @@ impl Session {
             parameter_bytes: 0,
             transaction,
             ends: 0,
-            owner: 0,
         }
     }
 
-    /// Refuses a caller who would share the transaction or settings of another handshake's.
-    pub fn let_in(&mut self, caller: &Peer) -> Result<()> {
-        let has_state = self.transaction.is_open()
+    /// Whether a new session of its role would do anything otherwise.
+    pub fn has_state(&self) -> bool {
+        self.transaction.is_open()
             || self.connection.block() != Block::None
-            || self.connection.has_own_settings();
-        if self.owner != caller.handshake && has_state {
-            return Err(Code(*b"08004").error(
-                "this connection has the transaction or settings of another handshake; use its \
-                 token, or connect again; a proxy must give each client a connection of its own",
-            ));
+            || self.connection.has_own_settings()
+    }
+
+    /// Whether a result is on its way to the client, or waits for it.
+    pub fn is_sending(&self) -> bool {
+        self.connection.session().rest().is_none()
+    }
+
+    /// Whether it may end so that this role can open another.
+    pub fn is_spare_for(&self, user: &User) -> bool {
+        self.connection.session().client().user == *user
+            && !self.has_state()
+            && !self.is_sending()
+            && self.statements.is_empty()
+    }
+
+    /// Refuses a caller without a token who may not be the one that has left its state.
+    pub fn let_in(&self, caller: &Peer) -> Result<()> {
+        if caller.has_token || !self.has_state() {
+            return Ok(());
         }
-        self.owner = caller.handshake;
-        Ok(())
+        Err(Code(*b"08004").error(
+            "a call without a token has left a transaction or settings on this connection; send the \
+             token of its reply, or connect with a user name and a password",
+        ))
     }
 
     /// It cannot be cancelled or refused, as a statement can: see [`super::guard::Purpose`].
@@ -224,7 +238,7 @@ impl Call {
         async move {
             let (peer, receipt) = (peer.map_err(status)?, receipt.map_err(status)?);
             receipt.find_place().await;
-            let mut session = peer.session().await;
+            let session = peer.session().await;
             session.let_in(&peer).map_err(status)?;
             let interrupt = session.connection.interrupt();
             interrupt.session.forget_cancel();
@@ -415,7 +429,7 @@ impl Call {
         if let Some(saved) = saved.filter(|_| outcome.is_ok()) {
             _ = self.receipt.saved.set(saved);
         }
-        self.receipt.has_settings.store(self.session.connection.has_own_settings(), SeqCst);
+        self.receipt.has_state.store(self.session.connection.has_own_settings(), SeqCst);
         self.receipt.notices.lock().extend(self.session.connection.take_notices());
         outcome.map_err(|error| self.fail(error))
     }
@@ -685,15 +699,19 @@ pub fn stage_of(handle: &[u8]) -> Stage {
     if handle.ends_with(COMMITTED) { Stage::Committed } else { Stage::Open }
 }
 
-/// A call's header `write_id`. Of several names none is chosen: an old one would drop the write.
 pub fn name_in<T>(request: &Request<T>) -> Result<Option<String>> {
-    let mut names = request.metadata().get_all("write_id").into_iter();
-    let Some(first) = names.next() else { return Ok(None) };
-    if names.any(|other| other != first) {
-        return Err(Code::INVALID_PARAMETER.error(
-            "the call has several headers write_id, with different names; \
+    header_in(request, "write_id")
+}
+
+/// Of several values none is chosen: an old name would drop the write.
+pub fn header_in<T>(request: &Request<T>, header: &str) -> Result<Option<String>> {
+    let mut values = request.metadata().get_all(header).into_iter();
+    let Some(first) = values.next() else { return Ok(None) };
+    if values.any(|other| other != first) {
+        return Err(Code::INVALID_PARAMETER.error(format!(
+            "the call has several headers {header}, with different values; \
              ADBC keeps a header's earlier values until it is set to the empty text",
-        ));
+        )));
     }
-    tidemark_sql::value::utf8(first.as_bytes()).map(|name| Some(name.into()))
+    tidemark_sql::value::utf8(first.as_bytes()).map(|value| Some(value.into()))
 }

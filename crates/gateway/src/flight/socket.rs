@@ -1,7 +1,7 @@
-//! Ties a session to each socket, and checks who calls on it.
+//! Checks who calls on a socket, and finds the caller's session.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pgwire::api::auth::sasl::scram::random_nonce;
@@ -9,20 +9,22 @@ use tidemark_base::{Code, Error, Result};
 use tidemark_catalog::access::User;
 use tidemark_query::Client;
 use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{sleep, timeout};
 use tonic::Request;
 use tonic::codegen::http::request::Parts;
 
 use super::guard::Purpose;
 use super::session::Session;
+use super::tokens::{MAX_IDLE, Tokens};
 use crate::Shared;
 use crate::accept::{Socket, tls_required};
 use crate::idle::Deadline;
 use tidemark_session::connection::Connection;
 
-/// How long a terminated session's socket stays open, for the running call to report its error.
+/// How long a terminated session stays, for the running call to report its error.
 const CLOSE_AFTER: Duration = Duration::from_millis(200);
 
-/// The client at the other end of a socket, which may not have logged in.
+/// The clients at the other end of a socket, which may not have logged in.
 #[derive(Clone)]
 pub struct Caller {
     shared: Arc<Shared>,
@@ -30,9 +32,10 @@ pub struct Caller {
     lacks_tls: bool,
     /// For its first login.
     deadline: Deadline,
-    /// The first user to log in has the socket for good.
-    login: Arc<OnceLock<(User, Peer)>>,
+    tokens: Arc<Sessions>,
 }
+
+type Sessions = parking_lot::Mutex<Tokens<Peer>>;
 
 /// A client that has logged in.
 #[derive(Clone)]
@@ -41,10 +44,7 @@ pub struct Peer {
     session: Arc<Mutex<Session>>,
     /// The calls that wait for the session.
     queue: Queue,
-    /// A token is this, and then its handshake's number.
-    secret: Arc<str>,
-    /// That of the current call's token. A caller that has made none has 0.
-    pub handshake: u64,
+    token: Arc<str>,
     /// Whether the current call came with the token.
     pub has_token: bool,
     /// Whether it came from a driver that [has not been told of transactions](super::adbc).
@@ -69,11 +69,11 @@ impl Caller {
             address,
             lacks_tls,
             deadline: socket.deadline.clone(),
-            login: Arc::default(),
+            tokens: Arc::default(),
         }
     }
 
-    /// Lets a call in if it has its socket's token, or a login. A driver's own calls are let in
+    /// Lets a call in if it has a token of its socket's, or a login. A driver's own calls are let in
     /// wherever that is harmless, if need be without a session.
     pub async fn admit(call: &Parts, purpose: Purpose) -> Result<Option<Peer>> {
         let caller = call.extensions.get::<Self>();
@@ -85,13 +85,14 @@ impl Caller {
         if let Some(token) = header.and_then(|header| header.strip_prefix("Bearer ")) {
             return caller.admit_token(token, purpose).await;
         }
-        match caller.log_in(header).await {
+        match caller.log_in(header, purpose).await {
             Ok(peer) => Ok(Some(peer)),
             Err(error) if purpose == Purpose::ServerInfo && !error.code.0.starts_with(b"28") => {
                 Ok(None)
             }
             Err(error) => {
-                if let Some((_, peer)) = caller.login.get().filter(|_| purpose == Purpose::Begin) {
+                let shared = caller.tokens.lock().shared();
+                for peer in shared.iter().filter(|_| purpose == Purpose::Begin) {
                     peer.session().await.note_failed_begin();
                 }
                 Err(error)
@@ -100,20 +101,18 @@ impl Caller {
     }
 
     async fn admit_token(&self, token: &str, purpose: Purpose) -> Result<Option<Peer>> {
-        let number = |peer: &Peer| token.strip_prefix(&*peer.secret)?.parse().ok();
-        let own = self.login.get().and_then(|(user, peer)| Some((user, peer, number(peer)?)));
-        let Some((user, peer, handshake)) = own else {
+        let Some((user, peer)) = self.tokens.lock().claim(token) else {
             // Whatever the client goes on to do with this token is refused.
             return match purpose {
                 Purpose::Begin => Ok(None),
-                _ => Err(refusal("the token belongs to another connection; connect again")),
+                _ => Err(refusal("the token has expired, or belongs to another connection; connect again")),
             };
         };
-        if purpose == Purpose::Other {
+        if matches!(purpose, Purpose::Other | Purpose::Handshake) {
             self.check_open()?;
-            self.shared.sessions.authorize(user, |_| Ok(())).await?;
+            self.shared.sessions.authorize(&user, |_| Ok(())).await?;
         }
-        Ok(Some(Peer { has_token: true, handshake, ..peer.clone() }))
+        Ok(Some(Peer { has_token: true, ..peer }))
     }
 
     fn check_open(&self) -> Result<()> {
@@ -124,48 +123,75 @@ impl Caller {
         }
     }
 
-    async fn log_in(&self, header: Option<&str>) -> Result<Peer> {
-        let Self { shared, address, deadline, login, .. } = self;
+    async fn log_in(&self, header: Option<&str>, purpose: Purpose) -> Result<Peer> {
         self.check_open()?;
-        let user = shared.sessions.log_in(header, *address).await?;
-        if login.get().is_none() {
-            let protocol = tidemark_query::Protocol::Flight;
-            let client = Client { user: user.clone(), protocol, address: *address };
-            let (admitted, settings) = shared.sessions.admit(client).await?;
-            let connection = Connection::new(shared.sessions.clone(), admitted, settings);
-            login.get_or_init(|| (user.clone(), Peer::new(shared, connection, deadline.clone())));
+        let user = self.shared.log_in(header, self.address).await?;
+        let is_shared = purpose != Purpose::Handshake;
+        let known = |tokens: &mut Tokens<Peer>| is_shared.then(|| tokens.shared_by(&user)).flatten();
+        if let Some(peer) = known(&mut self.tokens.lock()) {
+            return Ok(peer);
         }
-        match login.get() {
-            Some((first, peer)) if *first == user => Ok(peer.clone()),
-            _ => Err(refusal("another user has logged in on this connection; connect again")),
-        }
+        let connection = self.connect(&user).await?;
+        let mut tokens = self.tokens.lock();
+        Ok(known(&mut tokens).unwrap_or_else(|| {
+            let peer = Peer::new(self, connection);
+            tokens.add(peer.token(), (user.clone(), peer.clone()), is_shared);
+            peer
+        }))
     }
+
+    async fn connect(&self, user: &User) -> Result<Connection> {
+        let protocol = tidemark_query::Protocol::Flight;
+        let admit = || self.shared.admit(Client { user: user.clone(), protocol, address: self.address });
+        let is_spare = |it: &Peer| it.session.try_lock().is_ok_and(|it| it.is_spare_for(user));
+        let displace = || self.tokens.lock().displace(is_spare).is_some();
+        if self.tokens.lock().is_crowded() {
+            displace();
+        }
+        let (admitted, settings) = match admit().await {
+            Err(error) if error.code == Code::TOO_MANY_CONNECTIONS && displace() => admit().await,
+            outcome => outcome,
+        }?;
+        Ok(Connection::new(self.shared.clone(), admitted, settings))
+    }
+
 }
 
 fn refusal(message: &str) -> Error {
     Code(*b"28000").error(message)
 }
 
-impl Peer {
-    fn new(shared: &Arc<Shared>, mut connection: Connection, deadline: Deadline) -> Self {
-        let own = connection.session().clone();
-        connection.settle(false);
-        deadline.lift();
-        tokio::spawn(async move {
-            own.ended().await;
-            deadline.set(CLOSE_AFTER);
-        });
-        let session = Arc::new(Mutex::new(Session::new(connection)));
-        let (queue, secret) = (Queue::default(), random_nonce().into());
-        Self {
-            shared: shared.clone(),
-            session,
-            queue,
-            secret,
-            handshake: 0,
-            has_token: false,
-            is_untold: false,
+/// Removes a session once it has ended or expired. The socket closes with its last.
+async fn watch(
+    session: tidemark_query::Session,
+    token: Arc<str>,
+    tokens: Weak<Sessions>,
+    deadline: Deadline,
+) {
+    while timeout(MAX_IDLE / 10, session.ended()).await.is_err() {
+        if tokens.upgrade().is_none_or(|it| it.lock().has_expired(&token, Peer::is_busy)) {
+            break;
         }
+    }
+    sleep(CLOSE_AFTER).await;
+    if tokens.upgrade().is_some_and(|it| it.lock().remove(&token)) {
+        deadline.set(Duration::ZERO);
+    }
+}
+
+impl Peer {
+    fn new(caller: &Caller, mut connection: Connection) -> Self {
+        let (own, token): (_, Arc<str>) = (connection.session().clone(), random_nonce().into());
+        connection.settle(false);
+        caller.deadline.lift();
+        tokio::spawn(watch(own, token.clone(), Arc::downgrade(&caller.tokens), caller.deadline.clone()));
+        let session = Arc::new(Mutex::new(Session::new(connection)));
+        let (shared, queue) = (caller.shared.clone(), Queue::default());
+        Self { shared, session, queue, token, has_token: false, is_untold: false }
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.session.try_lock().is_ok_and(|it| !it.is_sending())
     }
 
     pub fn of<T>(request: &Request<T>) -> Result<Self> {
@@ -174,12 +200,7 @@ impl Peer {
     }
 
     pub fn token(&self) -> String {
-        format!("{}{}", self.secret, self.handshake)
-    }
-
-    /// The token for a handshake. It is its caller's own, as others may be other clients of a proxy.
-    pub fn new_token(&self) -> String {
-        Self { handshake: tidemark_base::env::random().max(1), ..self.clone() }.token()
+        self.token.to_string()
     }
 
     pub fn shared(&self) -> &Shared {

@@ -380,7 +380,7 @@ async fn a_numeric_without_a_scale_travels_as_text_and_never_as_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_role_has_the_rights_that_it_has_in_sql_and_keeps_its_connection_to_itself() {
+async fn a_role_has_the_rights_that_it_has_in_sql() {
     let server = Server::start(Some("tide")).await;
     let admin = server.connect("password=tide").await.unwrap();
     let setup = "CREATE TABLE t (a int); CREATE USER ann PASSWORD 'own'";
@@ -400,9 +400,10 @@ async fn a_role_has_the_rights_that_it_has_in_sql_and_keeps_its_connection_to_it
     assert_eq!(ingest(&mut client, "p:1", row()).await, Ok(1));
     assert_eq!(run(&mut client, "SELECT * FROM t").await, "7");
     client.clear_token();
-    let refusal = client.handshake("tidemark", "tide").await.unwrap_err().to_string();
-    assert!(refusal.contains("28000"), "{refusal}");
+    client.handshake("tidemark", "tide").await.unwrap();
+    assert_eq!(run(&mut client, "SELECT current_user").await, "tidemark");
 
+    client.clear_token();
     client.handshake("ann", "own").await.unwrap();
     assert_eq!(ask(&admin, "ALTER ROLE ann NOLOGIN").await, "");
     assert!(run(&mut client, "SELECT 1").await.contains("42501"));
@@ -970,24 +971,56 @@ async fn javas_clients_are_asked_for_milliseconds_and_told_of_no_rollback() {
     server.stop().await;
 }
 
-/// As behind a proxy that puts its clients' calls on one connection.
 #[tokio::test(flavor = "multi_thread")]
 async fn clients_of_one_socket_share_no_transaction_or_setting() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let insert = "INSERT INTO t VALUES (1)";
-    for state in ["BEGIN", "SET write_id = 'p:1'", "SET TIME ZONE 'Asia/Tokyo'"] {
-        let mut first = connect(&server).await;
-        let (mut second, mut third) = (first.clone(), first.clone());
-        first.handshake("tidemark", "tide").await.unwrap();
-        second.handshake("tidemark", "tide").await.unwrap();
-        assert_eq!(run(&mut first, "SELECT 1").await, "1");
-        assert_eq!(run(&mut second, state).await, "");
-        assert!(run(&mut first, insert).await.contains("08004"));
-        assert!(run(&mut third, insert).await.contains("08004"));
-        third.handshake("tidemark", "tide").await.unwrap();
-        assert!(run(&mut third, insert).await.contains("08004"));
-        assert_eq!(run(&mut second, &format!("{insert}; COMMIT")).await, "");
+    let mut first = connect(&server).await;
+    let (mut second, mut third) = (first.clone(), first.clone());
+    first.handshake("tidemark", "tide").await.unwrap();
+    second.handshake("tidemark", "tide").await.unwrap();
+    assert_eq!(
+        run(&mut first, "BEGIN; SET TIME ZONE 'Asia/Tokyo'; INSERT INTO t VALUES (1)").await,
+        ""
+    );
+    for other in [&mut second, &mut third] {
+        assert_eq!(run(other, "INSERT INTO t VALUES (10); SHOW timezone").await, "UTC");
     }
-    assert_eq!(ask(&sql, "FLUSH; SELECT count(*) FROM t").await, "3");
+    assert_eq!(run(&mut first, "SHOW timezone").await, "Asia/Tokyo");
+    assert_eq!(run(&mut first, "ROLLBACK").await, "");
+    assert_eq!(ask(&sql, "FLUSH; SELECT sum(id) FROM t").await, "20");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_setting_without_a_handshake_serves_only_the_caller_that_takes_its_token() {
+    let (server, _sql) = Server::with("").await;
+    let mut setter = connect(&server).await;
+    let mut other = setter.clone();
+    let query = "SET TIME ZONE 'Asia/Tokyo'".into();
+    let command = arrow_flight::sql::CommandStatementQuery { query, transaction_id: None };
+    let command = FlightDescriptor::new_cmd(command.as_any().encode_to_vec());
+    let reply = setter.inner_mut().get_flight_info(command).await.unwrap();
+    assert!(run(&mut other, "SHOW timezone").await.contains("08004"));
+    let header = reply.metadata().get("authorization").unwrap().to_str().unwrap();
+    setter.set_token(header.strip_prefix("Bearer ").unwrap().into());
+    assert_eq!(run(&mut setter, "SHOW timezone").await, "Asia/Tokyo");
+    assert_eq!(run(&mut other, "SHOW timezone").await, "UTC");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_logs_in_for_each_call_keeps_few_sessions_and_displaces_none_with_state() {
+    let (server, sql) = Server::with("").await;
+    let mut keeper = connect(&server).await;
+    let socket = keeper.clone();
+    keeper.handshake("tidemark", "tide").await.unwrap();
+    assert_eq!(run(&mut keeper, "SET TIME ZONE 'Asia/Tokyo'").await, "");
+    for _ in 0..100 {
+        let mut caller = socket.clone();
+        caller.handshake("tidemark", "tide").await.unwrap();
+        assert_eq!(run(&mut caller, "SELECT 1").await, "1");
+    }
+    assert_eq!(ask(&sql, "SELECT count(*) < 40 FROM pg_stat_activity").await, "t");
+    assert_eq!(run(&mut keeper, "SHOW timezone").await, "Asia/Tokyo");
     server.stop().await;
 }
