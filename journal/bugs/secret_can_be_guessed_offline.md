@@ -17,4 +17,4 @@ A salt would be in the certificate too.
 
 **Test.** `a_node_waits_for_init_and_checks_the_secret_and_the_password`. It got these cases with the fix, so only the script was seen to fail.
 
-**Open.** [A script](../../scripts/bugs/open/secret_can_be_guessed_offline.py) shows it for a cluster that 0.3.0 founded.
+**Closed.** A node no longer starts with such a secret, so that cluster must change it before it upgrades. That costs it one stop, and the alternative was a secret that any client could find. The test is `a_node_starts_with_no_secret_or_public_password_that_can_be_guessed` (`tests/commands.rs`).

@@ -15,6 +15,4 @@ therefore answers every guess. For a password that can be guessed it must choose
 
 **Cost.** A password that a person chose can still be held up. The digits of a hash of a common word would pass for random.
 
-**Test.** [Its script](../../scripts/bugs/mended/wrong_passwords_lock_out_the_administrator.py), and `a_flood_of_wrong_passwords_holds_up_the_administrator_only_if_it_could_guess` in `gateway/tests/clients/sessions.rs`. Only the script was seen to fail.
-
-**Open.** [A script](../../scripts/bugs/open/wrong_passwords_hold_up_a_chosen_password.py) shows it for a password that a person chose.
+**Closed.** A node that is not only on loopback no longer starts with a password that would be held up. The test is `a_node_starts_with_no_secret_or_public_password_that_can_be_guessed` (`tests/commands.rs`). On loopback alone a trial may still have any password.

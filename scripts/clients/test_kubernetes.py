@@ -13,7 +13,7 @@ import pytest
 import yaml
 
 MANIFESTS = Path(__file__).parents[2] / "deploy/kubernetes.yml"
-SECRETS = {"secret": "a secret for the pods' test", "password": "for a test"}
+SECRETS = {"secret": "a secret for the pods' test", "password": "a password for the test of these pods"}
 PATIENCE_S = 180
 
 

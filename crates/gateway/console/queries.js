@@ -209,7 +209,9 @@ export function queriesPage(signal) {
     const { pid, began } = connection;
     // By the time of the click, the connection may be running another statement.
     const same = verb === "cancel" ? `AND query_start = '${began}'` : "";
-    const done = `Connection ${pid} was told to stop. What it had committed stays: ${connection.sql}`;
+    const done =
+      `Connection ${pid} was told to stop. Its earlier commits are saved. Its open transaction is ` +
+      `rolled back, unless that was already committing. Its last statement was: ${connection.sql}`;
     /** @param {Event} event */
     const click = async (event) => {
       if (event instanceof MouseEvent && event.detail > 1) return;

@@ -1,7 +1,6 @@
 //! The cluster's secret and the password of `tidemark`. Both come from a file or the environment,
 //! because anyone on the machine can read a process's arguments.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -9,12 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 pub use tidemark_client::PASSWORD_VARIABLE;
+use tidemark_tls::is_unguessable;
 
 const SECRET_VARIABLE: &str = "TIDEMARK_SECRET";
 /// Whoever records a handshake can try secrets against it at leisure.
 const MIN_SECRET_BYTES: usize = 16;
-/// For a new cluster. Each guess costs 600,000 rounds of PBKDF2, which adds about 20.
-const MIN_SECRET_BITS: usize = 48;
 
 #[derive(clap::Args)]
 pub struct SecretArgs {
@@ -36,20 +34,21 @@ pub fn read_secret(file: Option<&Path>) -> anyhow::Result<Vec<u8>> {
 
 /// Refuses a short phrase. The default certificate lets anyone test guesses of the secret.
 pub fn check_unguessable(secret: &[u8]) -> anyhow::Result<()> {
-    // A run of digits, or of letters of one case, is worth no more than a common word or a date.
-    let class = |it: &u8| (it.is_ascii_digit(), it.is_ascii_lowercase(), it.is_ascii_uppercase());
-    let runs = BTreeSet::from_iter(secret.chunk_by(|one, next| class(one) == class(next)));
-    let bits = |run: &[u8]| match run[0].is_ascii_punctuation() || run[0] == b' ' {
-        true => 2,
-        false => (4 * run.len()).min(10),
-    };
-    // But a generator may draw from one class only. This many are 128 bits in base 32.
-    let is_drawn = |part: &[u8]| part.len() >= 26 && BTreeSet::from_iter(part).len() >= 8;
     ensure!(
-        runs.into_iter().map(bits).sum::<usize>() >= MIN_SECRET_BITS
-            || secret.split(|it| !it.is_ascii_alphanumeric()).any(is_drawn),
+        is_unguessable(secret),
         "this secret could be guessed from the nodes' certificates; give all nodes one from \
          `openssl rand -hex 32`"
+    );
+    Ok(())
+}
+
+/// Refuses one that a person has thought up. The right one would have to wait as wrong ones do, so any
+/// client with a stale password could keep the administrator out.
+pub fn check_password(password: &str) -> anyhow::Result<()> {
+    ensure!(
+        is_unguessable(password.as_bytes()),
+        "the password of tidemark could be guessed, and this node is not only on loopback; give all \
+         nodes one from `openssl rand -hex 16`"
     );
     Ok(())
 }
@@ -89,23 +88,4 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     Ok(tidemark_base::fs::sync_parent(path)?)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_drawn_secret_passes_in_any_alphabet() {
-        for secret in [
-            "5f1c9e07b3d24a68c0e97d41ab826f35",
-            "MZXWKYTBOJQWEYLSMFRGGZDFNB",
-            "qhvzkdmwuetrxplsnabfoygcij",
-            "80417395526038174962805317",
-            "k3Jx+9bQe/Tz0mWa7RfL2g==",
-        ] {
-            assert!(check_unguessable(secret.as_bytes()).is_ok(), "{secret}");
-        }
-        assert!(check_unguessable(&[b'a'; 64]).is_err());
-    }
 }

@@ -138,6 +138,7 @@ fn configure(
     memory_bytes: usize,
 ) -> anyhow::Result<(tidemark_node::Config, tidemark_gateway::Config)> {
     let secret = credentials::read_secret(args.secret.secret_file.as_deref())?;
+    credentials::check_unguessable(&secret)?;
     if let (Some(file), Ok(dir)) = (&args.secret.secret_file, args.dir.canonicalize()) {
         ensure!(
             !file.canonicalize()?.starts_with(dir),
@@ -145,7 +146,7 @@ fn configure(
         );
     }
     let password = credentials::read_password(args.password_file.as_deref())?;
-    check_addresses(&args, password.is_some())?;
+    check_addresses(&args, password.as_deref())?;
 
     let peers = args.advertise.as_ref().unwrap_or(&args.listen);
     let tls = args.tls.configure(&secret, peers, [&args.sql, &args.http, &args.flight])?;
@@ -166,18 +167,20 @@ fn configure(
     Ok((node, tidemark_gateway::Config { sql, http, flight, tls, password }))
 }
 
-fn check_addresses(args: &Args, has_password: bool) -> anyhow::Result<()> {
+fn check_addresses(args: &Args, password: Option<&str>) -> anyhow::Result<()> {
     let Args { listen, sql, http, flight, .. } = args;
     for (flag, address) in [("listen", listen), ("sql", sql), ("http", http), ("flight", flight)] {
         let resolved = address.to_socket_addrs();
         let resolved: Vec<SocketAddr> = resolved
             .with_context(|| format!("--{flag} {address} is not a HOST:PORT of this machine"))?
             .collect();
-        if !has_password && resolved.iter().any(|address| !address.ip().is_loopback()) {
-            bail!(
-                "--{flag} {address} is not a loopback address, so clients need a password: \
-                 give --password-file, or set {PASSWORD_VARIABLE}"
-            );
+        if resolved.iter().any(|address| !address.ip().is_loopback()) {
+            credentials::check_password(password.with_context(|| {
+                format!(
+                    "--{flag} {address} is not a loopback address, so clients need a password: \
+                     give --password-file, or set {PASSWORD_VARIABLE}"
+                )
+            })?)?;
         }
         let is_vague = resolved.iter().any(|address| address.ip().is_unspecified());
         if flag == "listen" && is_vague && args.advertise.is_none() {

@@ -171,6 +171,21 @@ async fn a_node_waits_for_init_and_checks_the_secret_and_the_password() {
 }
 
 #[test]
+fn a_node_starts_with_no_secret_or_public_password_that_can_be_guessed() {
+    let dir = TempDir::new().unwrap();
+    // No folder can be made there, so even a node that fails to refuse listens nowhere.
+    fs::write(dir.path().join("file"), "").unwrap();
+    let node = || node(&dir.path().join("file/data"));
+    let output = node().env("TIDEMARK_SECRET", "tidemark-production-2027").output();
+    assert_refused(output.unwrap(), "this secret could be guessed");
+    let output = node()
+        .args(["--sql", "0.0.0.0:0"])
+        .env("TIDEMARK_PASSWORD", "Harbour-lights-at-7")
+        .output();
+    assert_refused(output.unwrap(), "the password of tidemark could be guessed");
+}
+
+#[test]
 fn unsafe_or_senseless_options_are_refused_before_anything_starts() {
     let dir = TempDir::new().unwrap();
     let file = dir.path().join("secret");

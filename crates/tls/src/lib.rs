@@ -10,6 +10,7 @@
 mod authority;
 mod identity;
 mod largest_curve;
+mod strength;
 mod trust;
 
 use std::path::Path;
@@ -24,6 +25,7 @@ use x509_certificate::{DigestAlgorithm, X509Certificate};
 
 pub use authority::Authority;
 pub use identity::{Accepted, Identity};
+pub use strength::is_unguessable;
 pub use trust::{Connected, Connector, Roots, Trust};
 
 /// The first byte that a TLS client sends. No message in the clear begins with it, on any port.

@@ -431,11 +431,14 @@ test("on a phone Stop is in sight, and a double click on it is one", async (cont
   await page.setViewportSize({ width: 375, height: 1200 });
   let cancels = 0;
   page.on("request", (it) => (cancels += Number(!!it.postData()?.includes("pg_cancel"))));
-  const answer = post(page, "SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < -2");
+  const answer = post(
+    page,
+    "BEGIN; SELECT count(*) FROM n a, n b, n c WHERE a.i + b.i + c.i < -2; COMMIT",
+  );
   const box = await card(page, "Statements").getByText("Stop", { exact: true }).boundingBox();
   assert.ok(box && box.x + box.width <= 375);
   await page.mouse.dblclick(box.x + 5, box.y + 5);
-  await page.getByText(/was told to stop.*c\.i < -2$/).waitFor();
+  await page.getByText(/was told to stop.*is rolled back.*was: SELECT.*c\.i < -2$/).waitFor();
   assert.deepEqual([(await answer).error.code, cancels], ["57014", 1]);
 });
 

@@ -16,6 +16,7 @@ use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Code, Error, Reservation, Result, Timestamp};
 use tidemark_query::{Client, Protocol, Session};
+use tidemark_sql::lexer::Lexer;
 use tokio::time::timeout;
 
 use super::Peer;
@@ -231,7 +232,11 @@ impl Run {
         if let Some(key) = question.key.as_ref().filter(|_| harms_twice) {
             self.connection.interrupt().guard(self.connection.check_request_is_new(key)).await?;
         }
+        let mut texts = Lexer::new(&question.sql);
         while let Some(statement) = statements.next() {
+            // A script may commit many times, so whoever would stop it must see how far it has come.
+            let text = texts.next_statement().unwrap_or_default().trim();
+            self.connection.show_text(text.as_bytes(), std::slice::from_ref(&statement));
             self.changes_left -= usize::from(statement.is_change());
             let interrupt = self.connection.interrupt();
             interrupt.check()?;

@@ -24,7 +24,7 @@ impl Connection {
     }
 
     /// Shows a text as the running statement, unless it may hold a password.
-    pub(super) fn show_text(&self, sql: &[u8], statements: &[Statement]) {
+    pub fn show_text(&self, sql: &[u8], statements: &[Statement]) {
         let secret = statements.iter().find_map(|statement| match statement {
             Statement::Define(Definition::Access(command)) => {
                 command.password.is_some().then_some(command.tag)

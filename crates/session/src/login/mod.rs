@@ -6,7 +6,7 @@
 pub mod scram;
 mod throttle;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ impl Logins {
         Ok(Self {
             proven: Mutex::new(proven.collect()),
             administrator,
-            is_unguessable: password.is_some_and(is_generated),
+            is_unguessable: password.is_some_and(|it| tidemark_tls::is_unguessable(it.as_bytes())),
             key,
             hashing: Semaphore::new(MAX_HASHING),
             throttle: Throttle::default(),
@@ -181,14 +181,6 @@ impl Sessions {
 
 fn signed(verifier: &Verifier, password: &str) -> Vec<u8> {
     [&verifier.stored_key, password.as_bytes()].concat()
-}
-
-/// Whether a password has the form of those that `up` and the manual make, and no person thinks up.
-fn is_generated(password: &str) -> bool {
-    password.len() >= 20
-        && password.bytes().all(|digit| digit.is_ascii_hexdigit())
-        && BTreeSet::from_iter(password.bytes()).len() >= 6
-        && password.bytes().any(|digit| digit.is_ascii_alphabetic())
 }
 
 pub fn random_key() -> Result<[u8; 32]> {

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use crate::harness::{Process, eventually, tidemark};
 use crate::{SECRET, assert_refused};
 
-pub const PASSWORD: &str = "sesame";
+pub const PASSWORD: &str = "5f1c9e07b3d24a68c0e97d41";
 const FILE: &str = r#"
 dir = "data"
 listen = "127.0.0.1:0"
