@@ -10,7 +10,7 @@
 
 **A bug of the fix.** An independent test of it, run by a model, had a new file refused after an unrelated drop: 32 of its rows lacked a reading, and so matched a run without that column. Each set is now recorded by its columns, and counts only if they are all gone (`new_rows_are_not_taken_for_old_ones_without_a_column_that_is_still_there` in `altered.rs`).
 
-**What is left.** A file with only some of those rows, or with more, in another order. The script shows that. Samples of single rows would find it, but a hash of what is left of a row can give a value away. That rest is also often alike by chance, and would refuse new files for good.
+**What 0.4.0 left.** A file with only some of those rows, or with more, in another order. The script shows that. Samples of single rows would find it, but a hash of what is left of a row can give a value away. That rest is also often alike by chance, and would refuse new files for good.
 
 **No exact rule exists.** Let a load have `n,volts` for the meters 0 to 999, and let `volts` be dropped. A file with the meters 999 down to 500 is an export of those rows, or the next day's list of the meters that answered.
 Both give the same bytes, flags, records and table. The first must be skipped or refused, and the second must load. What told them apart may have been the dropped column itself, as with a date.
@@ -19,3 +19,5 @@ A long run in the same order, or the very same set of rows, is evidence. A share
 **Test.** `a_file_is_not_saved_again_without_any_columns_that_were_dropped` and `a_part_of_a_load_is_refused_without_a_dropped_column_and_new_rows_are_not` (`tidemark/tests/commands/files/repeats.rs`), which failed without the fix.
 
 **Cost.** About 8,000 bytes at most for each record, or 125 for each column of a wide table, and as many hashes for each row as there are sets. That was not timed.
+
+**Closed.** [`load` now asks the table](../asking-the-table.md), and refuses the file unless it is told `--new`. The test is `a_file_is_refused_if_only_the_table_shows_its_rows_unless_it_is_said_to_be_new` (`altered.rs`).

@@ -19,4 +19,4 @@ The first loses the row. The second refuses for good each finished file whose la
 **What would mend it.** A statement by which the server seals the row into `tidemark_loads`, unseen by its caller. That is a new way to read a table without the right, and was not built.
 Until then, grant such a role `SELECT`, or end the last line.
 
-**Test.** `scripts/bugs/open/half_key_of_a_role_that_cannot_read_loses_a_row.py`.
+**Closed.** Such a line is refused whatever its file's age, and through a pipe too, unless the user says `--finished`. The test is `a_line_that_could_not_be_taken_back_is_refused_unless_its_file_is_said_to_be_finished` (`unended.rs`).

@@ -13,7 +13,9 @@ Widenings of integers do not count, since they change no hash.
 
 **Cost.** If a table has older loads, each file is read once more for each widening, or twice if a column has been dropped. That was not timed.
 
-**What is left.** Only the first four widenings are tried: one `ALTER` of 96 columns would otherwise cost every later file 96 passes. A load that came after those and before another is not known in another spelling.
+**What 0.4.0 left.** Only the first four widenings are tried: one `ALTER` of 96 columns would otherwise cost every later file 96 passes. A load that came after those and before another is not known in another spelling.
 Nor is one that came between two drops and before a widening. `scripts/bugs/open/older_load_is_doubled_after_a_widening.py` shows the first.
 
 **Test.** `a_load_by_an_earlier_release_is_known_between_any_widenings` (`tidemark/tests/commands/files/altered.rs`), which failed without the fix.
+
+**Closed.** [`load` now asks the table](../asking-the-table.md), and refuses the file unless it is told `--new`. The test is `a_file_is_refused_if_only_the_table_shows_its_rows_unless_it_is_said_to_be_new` (`altered.rs`).

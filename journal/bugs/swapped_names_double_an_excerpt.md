@@ -8,4 +8,4 @@
 
 **Open.** Reading the names as the load did would miss an export from after the swap, whose header has today's names. A file would have to be read both ways, and a load has only one shape. That was not built.
 
-**Test.** `scripts/bugs/open/swapped_names_double_an_excerpt.py`.
+**Closed.** [`load` now asks the table](../asking-the-table.md), and refuses the file unless it is told `--new`. The test is `a_file_is_refused_if_only_the_table_shows_its_rows_unless_it_is_said_to_be_new` (`altered.rs`).

@@ -13,7 +13,10 @@ import pytest
 import yaml
 
 MANIFESTS = Path(__file__).parents[2] / "deploy/kubernetes.yml"
-SECRETS = {"secret": "a secret for the pods' test", "password": "a password for the test of these pods"}
+SECRETS = {
+    "secret": "a secret for the pods' test",
+    "password": "5f1c9e07b3d24a68c0e97d41",
+}
 PATIENCE_S = 180
 
 

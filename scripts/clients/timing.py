@@ -125,9 +125,9 @@ def with_adbc(work: Work) -> Seconds:
         return {
             "read 1": work.each(lambda n: read("SELECT * FROM keyed WHERE id = $1", n)),
             "read all": timed(read, "SELECT * FROM source"),
-            "write 1": work.each(lambda n: ingest(cursor, "sink", table[n : n + 1])),
+            "write 1": work.each(lambda n: cluster.ingest(cursor, "sink", table[n : n + 1])),
             "batch": timed(cursor.executemany, insert, table[: len(work.batch)]),
-            "bulk": timed(ingest, cursor, "sink", table),
+            "bulk": timed(cluster.ingest, cursor, "sink", table),
         }
 
 

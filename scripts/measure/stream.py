@@ -59,7 +59,7 @@ class Load:
             for number, made in enumerate(self.made[edge]):
                 rows, due = later_by(made, self.start), self.due(edge, number)
                 sleep_until(due)
-                ingest(cursor, self.workload.stream, rows, f"{edge_name(edge)}:{number}")
+                cluster.ingest(cursor, self.workload.stream, rows, f"{edge_name(edge)}:{number}")
                 self.sent.append(rows)
                 worst_s = max(worst_s, time.time() - due)
         return worst_s
@@ -151,7 +151,7 @@ def run(nodes: cluster.Cluster, workload: Workload, options: argparse.Namespace)
     with nodes.cursor(0) as cursor, ThreadPoolExecutor(EDGES + 2) as threads:
         for sql in tables + [f"CREATE MATERIALIZED VIEW {n} AS {sql}" for n, sql in views.items()]:
             cursor.execute(sql)
-        ingest(cursor, workload.dimension, workload.dimension_rows())
+        cluster.ingest(cursor, workload.dimension, workload.dimension_rows())
         load = Load(nodes, workload, options)
         watching, changing = threads.submit(load.watch), threads.submit(load.change_dimension)
         writing = threads.map(load.write, range(EDGES))

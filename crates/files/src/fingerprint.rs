@@ -16,12 +16,10 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::ages::Ages;
 use super::beginnings::Beginnings;
-use super::guesses::Guesses;
 use super::ledger::Record;
 use super::literal::Literal;
-use super::opening::Opening;
 use super::overlap::{BEYOND_CHANCE, Overlap};
-use super::runs::Runs;
+use super::runs::{Runs, runs_of};
 use super::shape::Shape;
 use super::source::Chunk;
 use super::table::Table;
@@ -80,8 +78,6 @@ pub struct Fingerprint {
     pub first_values: Vec<Option<i64>>,
     pub literal: Literal,
     pub runs: Runs,
-    pub first_rows: Opening,
-    pub guesses: Guesses,
     /// Present for a keyed table with a retention.
     pub ages: Option<Ages>,
     /// The same for the rows' values. That one has none.
@@ -101,7 +97,8 @@ struct Seen {
 }
 
 impl Fingerprint {
-    pub fn of(file: File, earlier: &[Record]) -> io::Result<Self> {
+    /// Of the file itself. [`Self::anew`] readies it for rows.
+    pub fn of(file: File) -> io::Result<Self> {
         let (mut file, mut bytes) = (BufReader::with_capacity(1 << 20, file), Xxh3::new());
         while let piece @ [_, ..] = file.fill_buf()? {
             bytes.update(piece);
@@ -109,7 +106,7 @@ impl Fingerprint {
             file.consume(length);
         }
         let of_bytes = format!("={:032x}", bytes.digest128());
-        Ok(Self { of_bytes, ..Self::default() }.anew(earlier))
+        Ok(Self { of_bytes, ..Self::default() })
     }
 
     /// One of the same file that has no rows yet, and compares them with these loads.
@@ -150,11 +147,10 @@ impl Fingerprint {
     /// Takes a line of COPY's text, and the same with one spelling for each value.
     pub fn add(&mut self, line: &[u8], values: &[u8]) {
         self.add_line(line);
-        self.guesses.add(line, values);
         self.ages.iter_mut().for_each(|it| it.add(line, values));
         if let Some(of_values) = &mut self.of_values {
             of_values.add_line(values);
-            self.runs.add(self.first_rows.add(values), self.rows);
+            self.runs.add(values, self.rows);
         }
     }
 
@@ -231,14 +227,28 @@ impl Fingerprint {
         words.extend(Shape::of(table, &self.has_values(self.rows)).words());
         words.extend(self.literal.words());
         if !table.is_keyed {
-            words.extend(self.runs.word().into_iter().chain(self.first_rows.words()));
+            words.extend(self.runs.word());
         }
         words.extend(self.ages.as_ref().map(Ages::word));
         words.extend(unended.map(|it| it.word()));
-        let firsts =
-            self.first_row_hashes().chain(self.text.heads.iter().flat_map(|it| it.last().copied()));
-        words.extend(firsts.unique().map(|hash| format!("{FIRST}{hash:x}")));
+        words.extend(self.first_words());
         words.iter().chain(&self.text.words).chain([&self.of_bytes]).join(" ")
+    }
+
+    fn first_words(&self) -> impl Iterator<Item = String> {
+        let heads = self.text.heads.iter().flat_map(|it| it.last().copied());
+        self.first_row_hashes().chain(heads).unique().map(|hash| format!("{FIRST}{hash:x}"))
+    }
+
+    /// Those of the file as a whole that may be among a load's [keys](keys_of).
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        let heads = self.text.heads.iter().flatten().copied();
+        self.first_row_hashes().chain(heads).chain([xxh3_64(self.hash_of_bytes().as_bytes())])
+    }
+
+    /// How many different rows it has, if they are few.
+    pub fn distinct_rows(&self) -> usize {
+        if self.last_dropped.is_some() { self.rows as usize } else { self.sample.len() }
     }
 
     fn words(&self) -> impl Iterator<Item = String> {
@@ -308,7 +318,7 @@ impl Fingerprint {
     /// What the record of a load with the same rows keeps of this file.
     pub fn words_as_copy(&self) -> impl Iterator<Item = String> {
         let words = self.text.words.iter().cloned().chain(self.literal.words());
-        words.chain([self.hash_of_bytes().into()])
+        words.chain(self.first_words()).chain([self.hash_of_bytes().into()])
     }
 
     /// Absent if the usual one has every row.
@@ -339,10 +349,6 @@ impl Fingerprint {
 
     fn count_sampled(&self, load: &Record) -> usize {
         sample_of(load).chain(ends_of(load)).filter_map(|hash| self.first_row(hash)).count()
-    }
-
-    pub fn has_an_end_of(&self, load: &Record) -> bool {
-        self.values_pass(load, |own, load| ends_of(load).any(|it| own.first_row(it).is_some()))
     }
 
     /// Takes the large sample of a load's values.
@@ -489,9 +495,14 @@ fn ends_of(record: &Record) -> impl Iterator<Item = u64> {
     record.sample.split(' ').filter_map(|it| u64::from_str_radix(it.strip_prefix(END)?, 16).ok())
 }
 
-/// Those of a load's rows, and of their values.
-pub fn sampled_hashes(load: &Record) -> Vec<u64> {
-    sample_of(load).chain(by_values(load).iter().flat_map(sample_of)).collect()
+/// The hashes by which an [index](super::index) finds a load.
+pub fn keys_of(load: &Record) -> impl Iterator<Item = u64> {
+    let marks = [VALUES_WORD, END, FIRST];
+    let words = load.sample.split(' ').chain(load.words_of_copies());
+    let of_rows =
+        words.filter_map(move |it| u64::from_str_radix(it.trim_start_matches(marks), 16).ok());
+    let of_bytes = load.words('=').chain(load.words_of_copies()).map(|it| xxh3_64(it.as_bytes()));
+    of_rows.chain(runs_of(load)).chain(of_bytes)
 }
 
 fn sample_of(record: &Record) -> impl Iterator<Item = u64> {

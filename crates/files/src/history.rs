@@ -136,10 +136,7 @@ pub fn of_stream(
         let may_follow = base.is_none() || has_path || print.may_open_as(other);
         let is_later = other.rows_in_file > base_rows && (may_follow || is_rival);
         let has_text = other.rows_in_file > base_rows
-            && (print.text.has(other)
-                || print.literal.has(other)
-                || print.was_misread_by(other)
-                || prints.has_rest_of(other));
+            && (print.text.has(other) || print.literal.has(other) || print.was_misread_by(other));
         match saved(other) {
             // Its command may be alive, and stops when it finds the record gone.
             0 if overlaps || has_text || has_path || print.has_bytes_of(other) => {

@@ -6,8 +6,13 @@
 //! A load also has a large sample of its values. That is a row of its own, under another
 //! `table_id`, so that it is read only when needed. So is the row that its last line has replaced.
 //!
+//! Each start of a load deletes a *ticket*, and a command with more files puts it back with a token. If
+//! it finds that there, it knows that its index has every record.
+//!
 //! No statement is prepared outside a transaction, where a pooler could run it on another connection.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,14 +21,18 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row};
 
+use super::index::Index;
 use super::table::Table;
 
 const CREATE: &str = "CREATE TABLE IF NOT EXISTS public.tidemark_loads (table_id text, digest text, \
     table_name text, file text, rows_saved bigint, rows_in_file bigint, sample text, \
     PRIMARY KEY (table_id, digest))";
 const DELETE: &str = "DELETE FROM public.tidemark_loads WHERE table_id = $1 AND digest = $2";
+const DIGESTS_AT_ONCE: usize = 500;
 const MAX_TRIES: u32 = 50;
 const PAUSE: Duration = Duration::from_millis(10);
+
+type Parameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
 /// One version of a file, on its way into one table.
 #[derive(Clone)]
@@ -51,7 +60,7 @@ impl Record {
         self.sample.split(' ').filter_map(move |word| word.strip_prefix(mark))
     }
 
-    fn successor(&self) -> Option<&str> {
+    pub fn successor(&self) -> Option<&str> {
         self.words(SUCCESSOR).next()
     }
 
@@ -103,7 +112,20 @@ pub struct Opening {
 pub struct Ledger<'a> {
     pub client: &'a Client,
     pub table: &'a Table,
+    pub seen: &'a Seen,
 }
+
+/// What one command knows of a table's loads.
+#[derive(Default)]
+pub struct Seen {
+    pub index: RefCell<Index>,
+    pub has_more_files: Cell<bool>,
+    /// The token that it has last left in the ticket.
+    token: RefCell<Option<String>>,
+}
+
+/// The digests of the loads that a file is compared with.
+pub type Wanted = RefCell<BTreeSet<String>>;
 
 /// The same as [`super::explain`], but says how to get the right to the ledger.
 pub fn explain(error: Error) -> anyhow::Error {
@@ -130,11 +152,28 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// The loads into the table: all of them, or the one of these rows.
-    pub async fn find(&self, digest: Option<&str>) -> Result<Vec<Record>, Error> {
-        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
-            WHERE table_id = $1 AND digest = coalesce($2, digest) AND digest <> ''";
-        self.records(sql, [&Some(self.table.id.as_str()), &digest]).await
+    /// Reads all loads into the index, and gives the digests of those that have come or changed.
+    pub async fn refresh(&self) -> Result<Vec<String>, Error> {
+        let all = self.records("digest <> ''", &[(&self.table.id, Type::TEXT)]).await?;
+        let mut index = self.seen.index.borrow_mut();
+        Ok(all.into_iter().filter(|it| index.add(it)).map(|it| it.digest).collect())
+    }
+
+    /// These loads, and those that have taken them over.
+    pub async fn find(&self, wanted: &Wanted) -> Result<Vec<Record>, Error> {
+        let (mut lacking, mut found) =
+            (Vec::from_iter(wanted.borrow().iter().cloned()), Vec::new());
+        while !lacking.is_empty() {
+            let some = lacking.split_off(lacking.len().saturating_sub(DIGESTS_AT_ONCE));
+            let values: [Parameter; _] = [(&self.table.id, Type::TEXT), (&some, Type::TEXT_ARRAY)];
+            for record in self.records("digest = ANY($2)", &values).await? {
+                let next = record.successor().map(String::from);
+                lacking.extend(next.filter(|it| wanted.borrow_mut().insert(it.clone())));
+                found.push(record);
+            }
+        }
+        found.sort_by(|one, other| one.digest.cmp(&other.digest));
+        Ok(found)
     }
 
     /// The large sample of a load's values, if it has one.
@@ -160,9 +199,11 @@ impl Ledger<'_> {
     }
 
     async fn sample_under(&self, id: &str, digest: &str) -> Result<Option<String>, Error> {
-        let sql = "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
-            WHERE table_id = $1 AND digest = $2";
-        Ok(self.records(sql, [&Some(id), &Some(digest)]).await?.pop().map(|it| it.sample))
+        Ok(self.record(id, digest).await?.map(|it| it.sample))
+    }
+
+    async fn record(&self, id: &str, digest: &str) -> Result<Option<Record>, Error> {
+        Ok(self.records("digest = $2", &[(&id, Type::TEXT), (&digest, Type::TEXT)]).await?.pop())
     }
 
     pub async fn forget_values(&self, load: &Record) -> anyhow::Result<()> {
@@ -194,8 +235,16 @@ impl Ledger<'_> {
         format!("{}{REPLACED}", self.table.id)
     }
 
-    async fn records(&self, sql: &str, texts: [&Option<&str>; 2]) -> Result<Vec<Record>, Error> {
-        let values = texts.map(|text| (text as &(dyn ToSql + Sync), Type::TEXT));
+    /// The first parameter is the `table_id`.
+    async fn records(
+        &self,
+        condition: &str,
+        values: &[Parameter<'_>],
+    ) -> Result<Vec<Record>, Error> {
+        let sql = format!(
+            "SELECT digest, file, rows_saved, rows_in_file, sample FROM public.tidemark_loads \
+             WHERE table_id = $1 AND {condition}"
+        );
         let record = |row: &Row| {
             Ok(Record {
                 digest: row.try_get(0)?,
@@ -205,24 +254,32 @@ impl Ledger<'_> {
                 sample: row.try_get(4)?,
             })
         };
-        self.client.query_typed(sql, &values).await?.iter().map(record).collect()
+        self.client.query_typed(&sql, values).await?.iter().map(record).collect()
     }
 
-    /// Shows `decide` the table's records, and writes the new one, with its large sample, if it says so.
+    /// Shows `decide` the wanted records and any that are news, and writes the new one, with its large sample, if it says so.
     /// No other load starts in between. What `correct` does to the table commits with it.
     ///
-    /// A row that does not exist cannot be guarded, so each start puts a ticket there and deletes it.
+    /// A row that does not exist cannot be guarded, so each start makes sure of the ticket, and deletes it.
     pub async fn start<T>(
         &self,
         (new, large_sample): (&Record, Option<String>),
+        wanted: &Wanted,
         decide: impl Fn(Vec<Record>) -> (Option<Opening>, T),
         correct: impl AsyncFn(&T) -> anyhow::Result<()>,
     ) -> anyhow::Result<T> {
         let ticket = "INSERT INTO public.tidemark_loads (table_id, digest) VALUES ($1, '')";
         self.until_committed(async || {
-            self.client.execute_typed(ticket, &[(&self.table.id, Type::TEXT)]).await?;
+            let own = self.seen.token.take();
+            if own.is_none() {
+                self.client.execute_typed(ticket, &[(&self.table.id, Type::TEXT)]).await?;
+            }
             self.client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ").await?;
-            let (opening, outcome) = decide(self.find(None).await?);
+            if own.is_none() || self.token().await? != own {
+                let news = self.refresh().await?;
+                wanted.borrow_mut().extend(news);
+            }
+            let (opening, outcome) = decide(self.find(wanted).await?);
             // It may read this table, which a transaction cannot once it has written it.
             if opening.is_some() {
                 correct(&outcome).await?;
@@ -233,7 +290,7 @@ impl Ledger<'_> {
             let Some(Opening { rows_saved, is_copy, words_of_copies, mut changed, dropped }) =
                 opening
             else {
-                return Ok(Some(outcome));
+                return self.leave_token().await.map(|()| Some(outcome));
             };
             let own = Record { rows_saved, ..new.clone() }.with_words_of_copy(words_of_copies);
             changed.extend((!is_copy).then_some(own));
@@ -243,13 +300,37 @@ impl Ledger<'_> {
             }
             for record in &changed {
                 self.insert(&self.table.id, record).await?;
+                self.seen.index.borrow_mut().add(record);
+                // If a rival commits the same record first, the next try does not find that to be news.
+                wanted.borrow_mut().insert(record.digest.clone());
             }
             if let Some(sample) = large_sample.clone().filter(|_| !is_copy) {
                 self.insert(&self.values_id(), &Record { sample, ..new.clone() }).await?;
             }
-            Ok(Some(outcome))
+            self.leave_token().await.map(|()| Some(outcome))
         })
         .await
+    }
+
+    /// In the client's transaction. If that does not commit, the ticket will not have it.
+    async fn leave_token(&self) -> anyhow::Result<()> {
+        if !self.seen.has_more_files.get() {
+            return Ok(());
+        }
+        let sql =
+            "INSERT INTO public.tidemark_loads (sample, table_id, digest) VALUES ($1, $2, '')";
+        let token = format!("{:x}", getrandom::u64().map_err(anyhow::Error::msg)?);
+        self.client
+            .execute_typed(sql, &[(&token, Type::TEXT), (&self.table.id, Type::TEXT)])
+            .await?;
+        self.seen.token.replace(Some(token));
+        Ok(())
+    }
+
+    async fn token(&self) -> Result<Option<String>, Error> {
+        let sql = "SELECT sample FROM public.tidemark_loads WHERE table_id = $1 AND digest = ''";
+        let found = self.client.query_typed(sql, &[(&self.table.id, Type::TEXT)]).await?;
+        found.first().map_or(Ok(None), |it| it.try_get(0))
     }
 
     /// Has `copy` add the rows from those that are saved up to `end`, and commits them with their
@@ -286,11 +367,11 @@ impl Ledger<'_> {
 
     /// The record that counts a load's rows: its own, or that of the longer file that took it over.
     async fn holder(&self, digest: &str) -> Result<Option<Record>, Error> {
-        let mut holder = self.find(Some(digest)).await?.pop();
+        let mut holder = self.record(&self.table.id, digest).await?;
         while let Some(own) = &holder
             && let Some(digest) = own.successor()
         {
-            match self.find(Some(digest)).await?.pop().filter(|it| own.is_continued_by(it)) {
+            match self.record(&self.table.id, digest).await?.filter(|it| own.is_continued_by(it)) {
                 Some(next) => holder = Some(next),
                 // It was dropped before it had saved a row.
                 None => break,
@@ -311,7 +392,7 @@ impl Ledger<'_> {
         let Record { digest, file, rows_saved, rows_in_file, sample } = record;
         let name = &self.table.name;
         let sql = "INSERT INTO public.tidemark_loads VALUES ($1, $2, $3, $4, $5, $6, $7)";
-        let values: [(&(dyn ToSql + Sync), _); _] = [
+        let values: [Parameter; _] = [
             (&id, Type::TEXT),
             (digest, Type::TEXT),
             (name, Type::TEXT),

@@ -18,7 +18,9 @@
 //! | `values` | rows with one spelling for each value |
 //! | `load` | checking a file, then saving it exactly once |
 //! | `ledger`, `fingerprint`, `overlap`, `runs`, `beginnings`, `literal`, `history` | what has been loaded, and whether a file has those rows |
-//! | `shape`, `guesses`, `prints`, `opening` | the columns that earlier loads had, and a file as it reads under those |
+//! | `index` | which of many loads a file need be compared with |
+//! | `shape`, `prints` | the columns that earlier loads had, and a file as it reads under those |
+//! | `probe` | whether the table has a file's rows, where no record can tell |
 //! | `session`, `table`, `defaults`, `expiry` | the connection, and the table that is loaded |
 //! | `export` | a query's result as a file |
 
@@ -32,9 +34,9 @@ mod delimited;
 mod expiry;
 pub mod export;
 mod fingerprint;
-mod guesses;
 mod history;
 mod in_order;
+mod index;
 mod joined_lines;
 mod json;
 mod keys;
@@ -44,9 +46,9 @@ pub mod load;
 mod local_times;
 mod location;
 mod long_rows;
-mod opening;
 mod overlap;
 mod prints;
+mod probe;
 mod progress;
 mod records;
 mod replaced;

@@ -8,7 +8,7 @@
 //! That is not so if the table makes up their keys.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{BufReader, Read};
 use std::path::PathBuf;
 use std::pin::pin;
@@ -20,20 +20,22 @@ use itertools::Itertools;
 use tidemark_ingest::rows::EXPIRED_KEY;
 use tokio::runtime::Runtime;
 use tokio_postgres::error::SqlState;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::ages::Ages;
 use super::beginnings::Beginnings;
 use super::dated::Pins;
 use super::expiry::{Expiry, Known, copy_unexpired};
-use super::fingerprint::Fingerprint;
-use super::guesses::Guesses;
+use super::fingerprint::{Fingerprint, without_last_nulls};
 use super::history::{self, Start};
-use super::ledger::{self, Ledger, Record};
+use super::index::{Hits, MAX_DOUBTS};
+use super::ledger::{self, Ledger, Record, Seen, Wanted};
 use super::location::{Credentials, Input};
 use super::prints::Prints;
+use super::probe::Probe;
 use super::progress::Progress;
 use super::replaced::Replaced;
+use super::runs::Runs;
 use super::session::{Server, Session, UrlsIn};
 use super::shape::Shape;
 use super::source::{self, Chunk, Findings, Format, KeyIsGenerated, Options, Pass, cells};
@@ -41,12 +43,13 @@ use super::table::Table;
 use super::totals::Totals;
 use super::unended::{FinishedLine, Risk, Unended, is_closed, query_like};
 use super::values::Export;
-use super::writers::FINISHED_AFTER;
 use super::{dated, explain, long_rows, values};
 use tidemark_client::output::{say, warn};
 
-/// So many large samples are read at a time.
-const MAX_DOUBTS: usize = 100;
+/// To compare a file with one load takes about as long as to read so much of it once more.
+const BYTES_PER_COMPARISON: u64 = 20_000;
+/// A file of this size is quickly read once more.
+const FEW_BYTES: u64 = 4 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,6 +66,9 @@ pub struct Args {
     /// Loads all the rows, even those that were loaded into this table before
     #[arg(long)]
     again: bool,
+    /// Loads a file that no earlier load shows to be known, even if the table has rows like its own
+    #[arg(long)]
+    new: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -75,6 +81,9 @@ struct Load<'a> {
     table: &'a Table,
     input: &'a Input<'a>,
     options: &'a Options,
+    seen: &'a Seen,
+    /// As `--new` says.
+    is_new: bool,
 }
 
 /// What the first pass has found.
@@ -91,6 +100,7 @@ struct Checked {
     /// The greatest time of such a row.
     newest_expired: Option<i64>,
     notes: Vec<String>,
+    probe: Option<Probe>,
 }
 
 /// A last line without its end, which may have half a key.
@@ -118,14 +128,12 @@ pub fn run(args: Args, urls_in: UrlsIn, runtime: &Runtime) -> anyhow::Result<()>
     let client = &session.client;
     let zone = format!("SET TIME ZONE '{}'", args.options.zone_setting());
     runtime.block_on(client.batch_execute(&zone)).map_err(explain)?;
-    let mut table = runtime.block_on(Table::find(client, &args.table))?;
-    let ledger = Ledger { client, table: &table };
+    let (table, seen) = (runtime.block_on(Table::find(client, &args.table))?, &Seen::default());
+    let ledger = Ledger { client, table: &table, seen };
     runtime.block_on(ledger.create())?;
-    if !table.has_pasts {
-        let earlier = runtime.block_on(ledger.find(None)).map_err(ledger::explain)?;
-        Shape::note_former_names(&mut table, &earlier);
-    }
+    runtime.block_on(ledger.refresh()).map_err(ledger::explain)?;
     let unkeyed = &Table { is_keyed: false, ..table.clone() };
+    let mut files_left = args.files.len();
     // All the files of `--again` begin before any is saved, so that a run without it can go on.
     for paths in args.files.chunks(if args.again { args.files.len() } else { 1 }) {
         let mut inputs = Vec::new();
@@ -134,15 +142,26 @@ pub fn run(args: Args, urls_in: UrlsIn, runtime: &Runtime) -> anyhow::Result<()>
             inputs.push(input.with_context(|| path.display().to_string())?);
         }
         let options = &args.options;
-        let loads =
-            inputs.iter().map(|input| Load { runtime, session, table: &table, input, options });
+        let loads = inputs.iter().map(|input| Load {
+            runtime,
+            session,
+            table: &table,
+            input,
+            options,
+            seen,
+            is_new: args.new,
+        });
         // If one is refused, no record has been reset.
         for load in loads.clone().skip(1) {
             load.with_fitting_table(unkeyed, |it| {
                 it.check(&mut Fingerprint::default(), &[], true)
             })?;
         }
-        let begun = loads.map(|load| load.with_fitting_table(unkeyed, |it| it.begin(args.again)));
+        let begun = loads.map(|load| {
+            files_left -= 1;
+            seen.has_more_files.set(files_left > 0);
+            load.with_fitting_table(unkeyed, |it| it.begin(args.again))
+        });
         let begun: Vec<_> = begun.try_collect()?;
         let mut digests = HashSet::new();
         for (path, mut begun) in paths.iter().zip(begun) {
@@ -191,7 +210,7 @@ impl Begun<'_> {
 
 impl<'a> Load<'a> {
     fn ledger(&self) -> Ledger<'a> {
-        Ledger { client: &self.session.client, table: self.table }
+        Ledger { client: &self.session.client, table: self.table, seen: self.seen }
     }
 
     /// Takes a step, as for a table without a key if the file leaves the key to be generated.
@@ -209,9 +228,10 @@ impl<'a> Load<'a> {
 
     /// Checks the file, and gives it a record if it needs one. `None` if it has no rows.
     fn begin(self, again: bool) -> anyhow::Result<Option<Begun<'a>>> {
-        let mut earlier = self.earlier_loads()?;
-        let mut own = Fingerprint::of(self.input.open()?, &earlier)?;
-        own.guesses = Guesses::new(self.table, &earlier);
+        let blank = Fingerprint::of(self.input.open()?)?;
+        let wanted = &Wanted::new(self.related_loads(&blank)?);
+        let mut earlier = self.earlier_loads(wanted)?;
+        let mut own = blank.anew(&earlier);
         if self.table.is_keyed {
             let expiry = Expiry::of(self.table, &self.session.client, self.options.time_zone);
             // A role that is not shown the retention loads all the same.
@@ -291,20 +311,26 @@ impl<'a> Load<'a> {
             };
             let correct = async |start: &Start| match (start, &finished) {
                 (Start::Finished(_), Some(line)) => self.put_right(line).await,
+                (Start::New, _) if let Some(probe) = &checked.probe => {
+                    probe.check(self.table, &self.session.client).await
+                }
                 _ => Ok(()),
             };
             let large_sample = print.large_sample().filter(|_| !self.table.is_keyed);
-            let start =
-                self.runtime.block_on(ledger.start((&new, large_sample), decide, correct))?;
+            let start = self.runtime.block_on(ledger.start(
+                (&new, large_sample),
+                wanted,
+                decide,
+                correct,
+            ))?;
             break match start {
                 Start::Uncompared => {
-                    earlier = self.earlier_loads()?;
+                    earlier = self.earlier_loads(wanted)?;
                     continue;
                 }
                 Start::Overtaken => {
-                    earlier = self.earlier_loads()?;
+                    earlier = self.earlier_loads(wanted)?;
                     let mut own = prints.own.anew(&earlier);
-                    own.guesses = Guesses::new(self.table, &earlier);
                     self.read_checked(Pass::Comparing, &checked.chunks, async |chunk| {
                         self.add_rows(&chunk, &mut own)
                     })?;
@@ -380,7 +406,6 @@ impl<'a> Load<'a> {
             for shape in prints.lacking_for(load)? {
                 let former = Load { table: &shape.applied_to(self.table), ..*self };
                 let mut print = prints.own.anew(earlier);
-                print.runs.seek_narrowed(earlier, shape.dropped_from(self.table));
                 let read = former.read(Pass::Comparing, async |mut chunk| {
                     // The file may have grown since it was checked.
                     let rows = chunk.rows().take((prints.own.rows - print.rows) as usize);
@@ -408,8 +433,44 @@ impl<'a> Load<'a> {
         Ok(())
     }
 
-    fn earlier_loads(&self) -> anyhow::Result<Vec<Record>> {
-        self.runtime.block_on(self.ledger().find(None)).map_err(ledger::explain)
+    fn earlier_loads(&self, wanted: &Wanted) -> anyhow::Result<Vec<Record>> {
+        self.runtime.block_on(self.ledger().find(wanted)).map_err(ledger::explain)
+    }
+
+    /// The digests of the loads that the file may have to do with.
+    fn related_loads(&self, blank: &Fingerprint) -> anyhow::Result<BTreeSet<String>> {
+        let (index, bytes) = (self.seen.index.borrow(), self.input.open()?.metadata()?.len());
+        if index.len() == 0 || bytes > FEW_BYTES.max(index.len() as u64 * BYTES_PER_COMPARISON) {
+            return Ok(index.all_digests());
+        }
+        let mut hits = Hits::default();
+        let mut look_up = |table: &Table| {
+            let (load, mut print) = (Load { table, ..*self }, blank.anew(&[]));
+            let (mut runs, mut count) = (Runs::default(), 0);
+            load.read(Pass::Comparing, async |chunk| {
+                load.add_rows(&chunk, &mut print)?;
+                values::for_each_row(&chunk, table, self.options.time_zone, None, |line, values| {
+                    count += 1;
+                    runs.add(values, count);
+                    let rows = [line, values].map(|it| it.strip_suffix(b"\n").unwrap_or(it));
+                    let keys = rows.map(|it| xxh3_64(without_last_nulls(it)));
+                    keys.into_iter()
+                        .chain([runs.hash()])
+                        .for_each(|it| index.look_up(it, &mut hits));
+                })
+            })?;
+            print.text = self.beginnings(&[])?;
+            print.keys().for_each(|it| index.look_up(it, &mut hits));
+            anyhow::Ok(print)
+        };
+        // The later passes say what is wrong with a file.
+        let Ok(own) = look_up(self.table) else { return Ok(index.all_digests()) };
+        let has_values = own.has_values(own.rows);
+        for shape in index.shapes().filter(|it| !it.reads_as(self.table, &has_values)) {
+            _ = look_up(&shape.applied_to(self.table));
+        }
+        let file = self.input.known_as.as_deref().unwrap_or_default();
+        Ok(index.digests_for((file, own.distinct_rows()), hits))
     }
 
     /// The last line of an earlier load, if it goes on in this file and has left a wrong row.
@@ -568,12 +629,14 @@ impl<'a> Load<'a> {
         let rows = earlier.iter().map(|it| it.rows_saved).max().filter(|_| !again).unwrap_or(0);
         let known = Known { rows, until: (rows > 0).then_some(i64::MAX) };
         let mut newest_expired = None;
+        let mut probe = Probe::new(self.table, earlier).filter(|_| !again && !self.is_new);
         let (mut chunks, mut last_expired, mut last_row) = (Vec::new(), None, Vec::new());
         let findings = self.read(Pass::Checking, async |mut chunk| {
             let start = print.rows;
             self.add_rows(&chunk, print)?;
             chunks.push((chunk.data.len(), xxh3_128(&chunk.data)));
             let (lines, data) = (std::mem::take(&mut chunk.lines), chunk.into_copied());
+            probe.iter_mut().for_each(|it| it.add(&data));
             last_row =
                 data.split_inclusive(|it| *it == b'\n').next_back().unwrap_or_default().into();
             let (unit, last_line) = (self.options.unit_of(self.input.path), lines[lines.len() - 1]);
@@ -627,11 +690,9 @@ impl<'a> Load<'a> {
                 // Its defaults may differ.
                 Risk::IsThere if cells(&row).contains(&br"\D"[..]) => {}
                 Risk::IsThere => unended = None,
-                Risk::Lasting(harm) if findings.may_grow && !is_skipped => bail!(
+                Risk::Lasting(harm) if !self.options.finished && !is_skipped => bail!(
                     "its last line has no end, and may be incomplete. That row {harm}. Nothing is \
-                     loaded; end the line, pipe the file in if it is finished, or run it again \
-                     once it has not changed for {} minutes",
-                    FINISHED_AFTER.as_secs() / 60
+                     loaded; end the line, or say --finished if it is whole"
                 ),
                 Risk::Lasting(_) | Risk::None => {}
             }
@@ -647,6 +708,7 @@ impl<'a> Load<'a> {
             last_expired,
             newest_expired,
             notes,
+            probe,
         })
     }
 

@@ -15,19 +15,9 @@ pub struct Prints<'a> {
 }
 
 impl Prints<'_> {
-    /// Those that a load may have had, the likelier first.
-    fn shapes_of(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
-        let (mut shapes, shown) = (Shape::of_load(load, self.table)?, &self.own.guesses.shown);
-        if !shown.is_empty() {
-            let others = Shape::unlikely_for(load, self.table).into_iter().rev();
-            shapes.extend(others.filter(|it| shown.contains(it)));
-        }
-        Ok(shapes)
-    }
-
     /// The shapes under which the file must still be read, to be compared with a load.
     pub fn lacking_for(&self, load: &Record) -> anyhow::Result<Vec<Shape>> {
-        let mut shapes = self.shapes_of(load)?;
+        let mut shapes = Shape::of_load(load, self.table)?;
         shapes.retain(|it| {
             !it.reads_as(self.table, &self.own.has_values(self.own.rows))
                 && !self.former.contains_key(it)
@@ -41,15 +31,11 @@ impl Prints<'_> {
         if self.former.is_empty() {
             return None;
         }
-        let shapes = self.shapes_of(load).ok()?;
-        let likely = Shape::of_load(load, self.table).ok()?;
+        let shapes = Shape::of_load(load, self.table).ok()?;
         let print_of = |shape: &Shape| self.former.get(shape).unwrap_or(&self.own);
         let shows_rows = |shape: &&Shape| {
             let print = print_of(shape);
-            // Some rows that end in NULL do not show that the table had fewer columns.
-            let may_share = likely.contains(shape) || Shape::width_of(load).is_some();
-            print.begins_with(load)
-                || may_share && (print.shares_rows_with(load) || print.has_an_end_of(load))
+            print.begins_with(load) || print.shares_rows_with(load)
         };
         let fit = |shape: &&Shape| {
             let print = print_of(shape);
@@ -67,13 +53,6 @@ impl Prints<'_> {
 
     pub fn like_mut(&mut self, load: &Record) -> &mut Fingerprint {
         self.shape_of(load).and_then(|shape| self.former.get_mut(&shape)).unwrap_or(&mut self.own)
-    }
-
-    /// Whether the file begins as a load did, but for columns that have been dropped.
-    pub fn has_rest_of(&self, load: &Record) -> bool {
-        self.shape_of(load).is_some_and(|shape| {
-            self.former[&shape].first_rows.is_part_of(load, &shape.dropped_from(self.table))
-        })
     }
 
     /// How many of the file's first rows one of these loads has saved.

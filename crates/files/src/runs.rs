@@ -3,17 +3,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ledger::Record;
-use super::opening::{word_without, words_without};
+use super::source::cells;
 
-pub const ROWS: usize = 32;
+const ROWS: usize = 32;
 /// Before the word of a sample that has the hashes of the first run, the last, and some others.
 const MARK: char = '/';
-/// Before each word that has some of them without a set of columns that may be dropped.
-const NARROWED: char = ')';
 const RECORDED: usize = 32;
 /// A file with a fifth of a load has so many of those others 97 times in 100.
 const LEAST_SHARED: usize = 3;
@@ -33,8 +31,6 @@ pub struct Runs {
     last_dropped: Option<u64>,
     /// For the runs of earlier loads, how many of these rows come before each.
     sought: foldhash::HashMap<u64, Option<i64>>,
-    /// The places of the loads' columns that are gone.
-    dropped: Vec<usize>,
 }
 
 impl Runs {
@@ -43,16 +39,15 @@ impl Runs {
         Self { sought, ..Self::default() }
     }
 
-    /// Also seeks the loads' runs as they are without those columns.
-    pub fn seek_narrowed(&mut self, earlier: &[Record], dropped: Vec<usize>) {
-        self.sought.extend(
-            earlier.iter().flat_map(|it| narrowed_of(it, &dropped)).map(|hash| (hash, None)),
-        );
-        self.dropped = dropped;
+    /// That of the last run.
+    pub fn hash(&self) -> u64 {
+        self.hash
     }
 
-    /// Takes a row's hash and its number, counted from 1.
-    pub fn add(&mut self, row: u64, number: i64) {
+    /// Takes a row's values and its number, counted from 1.
+    pub fn add(&mut self, values: &[u8], number: i64) {
+        let hash = |(cell, at)| if cell == br"\N" { 0 } else { xxh3_64_with_seed(cell, at) };
+        let row = cells(values).zip(0..).map(hash).fold(0, |all, cell| all ^ cell);
         let left = if self.window.len() == ROWS { self.window.pop_front() } else { None };
         let left = left.unwrap_or(0).wrapping_mul(const { FACTOR.wrapping_pow(ROWS as u32) });
         self.hash = self.hash.wrapping_mul(FACTOR).wrapping_add(row).wrapping_sub(left);
@@ -92,30 +87,11 @@ impl Runs {
     pub fn repeat(&self, load: &Record, rows: i64) -> bool {
         let is_here = |hash| self.sought.get(&hash).is_some_and(|place| *place >= Some(rows));
         let found = runs_of(load).positions(is_here).collect_vec();
-        let is_shared = matches!(found[..], [0 | 1, ..])
-            || found.len() >= LEAST_SHARED
-            || narrowed_of(load, &self.dropped).into_iter().any(is_here);
+        let is_shared = matches!(found[..], [0 | 1, ..]) || found.len() >= LEAST_SHARED;
         is_shared && self.is_telling()
     }
 }
 
-/// Takes the hashes of the rows of some runs, without a set of columns.
-pub fn narrowed_word(set: &[usize], runs: impl Iterator<Item = Vec<u64>>) -> Option<String> {
-    let hash = |rows: Vec<u64>| {
-        let mut run = Runs::default();
-        rows.into_iter().zip(1..).for_each(|(row, number)| run.add(row, number));
-        run.first
-    };
-    let bytes = runs.filter_map(hash).unique().flat_map(u64::to_le_bytes).collect_vec();
-    (!bytes.is_empty()).then(|| word_without(NARROWED, set, &BASE64_URL_SAFE_NO_PAD.encode(bytes)))
-}
-
-fn narrowed_of(load: &Record, dropped: &[usize]) -> Vec<u64> {
-    let words = words_without(load, NARROWED, dropped);
-    let bytes = words.flat_map(|it| BASE64_URL_SAFE_NO_PAD.decode(it)).concat();
-    bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
-}
-
-fn runs_of(load: &Record) -> impl Iterator<Item = u64> {
+pub fn runs_of(load: &Record) -> impl Iterator<Item = u64> {
     load.words(MARK).flat_map(|it| it.split(',')).filter_map(|it| u64::from_str_radix(it, 16).ok())
 }

@@ -16,9 +16,7 @@ use super::table::{Column, Table};
 const MARK: &str = "%{";
 /// Before the word that says how many columns the table had, which is all that 0.3.0 knows of them.
 const WIDTH: char = '|';
-/// So many sets of dropped columns are tried for a load that has recorded no columns.
-const MAX_GUESSED_DROPS: usize = 16;
-/// It is also tried before so many of the table's first widenings. Each takes a pass over the file.
+/// A load that has recorded no columns is tried before so many of the table's first widenings. Each takes a pass over the file.
 const MAX_GUESSED_WIDENINGS: usize = 4;
 /// The last of a table's [`ages`].
 const NOW: usize = usize::MAX;
@@ -97,49 +95,56 @@ impl Shape {
         ]
     }
 
-    /// A load's own. An earlier release's has none. It came before or after the table lost columns,
-    /// and before or after each widening.
+    pub fn recorded_by(load: &Record) -> Option<anyhow::Result<Self>> {
+        let word = load.sample.split(' ').find_map(|word| word.strip_prefix(MARK))?;
+        let json = BASE64_URL_SAFE_NO_PAD.decode(word).unwrap_or_default();
+        let damaged = || format!("the record of {} in tidemark_loads is damaged", load.file);
+        Some(serde_json::from_slice(&json).with_context(damaged))
+    }
+
+    /// A load's own. An earlier release's has none. It is tried before and after the table lost columns,
+    /// and before and after each widening.
     pub fn of_load(load: &Record, table: &Table) -> anyhow::Result<Vec<Self>> {
-        if let Some(word) = load.sample.split(' ').find_map(|word| word.strip_prefix(MARK)) {
-            let json = BASE64_URL_SAFE_NO_PAD.decode(word).unwrap_or_default();
-            let damaged = || format!("the record of {} in tidemark_loads is damaged", load.file);
-            return Ok(vec![serde_json::from_slice(&json).with_context(damaged)?]);
+        if let Some(own) = Self::recorded_by(load) {
+            return Ok(vec![own?]);
         }
         let width = Self::width_of(load).unwrap_or(usize::MAX);
         let pasts = iproduct!(ages(table), [Vec::new(), dropped_ids(table)]);
         Ok(pasts.map(|(age, ids)| Self::former(table, &ids, width, age)).unique().collect())
     }
 
-    /// The others that it may have had: between two drops, or before the table gained columns.
-    pub fn unlikely_for(load: &Record, table: &Table) -> Vec<Self> {
-        if Self::is_recorded_by(load) {
-            return Vec::new();
-        }
-        let (likely, mut shapes) = (Self::of_load(load, table).unwrap_or_default(), Vec::new());
-        for dropped in dropped_ids(table).into_iter().powerset().take(MAX_GUESSED_DROPS) {
-            let all = 1..=table.columns.len() + dropped.len();
-            let widths = Self::width_of(load).map_or(all, |width| width..=width);
-            shapes.extend(widths.map(|width| Self::former(table, &dropped, width, NOW)));
-        }
-        shapes.into_iter().unique().filter(|it| !likely.contains(it)).collect()
+    /// Nothing if a load's hashes show its rows in any file. Otherwise, the positions of the columns in
+    /// which it may have saved other values than such a file gives now.
+    pub fn unsure_columns(load: &Record, table: &Table) -> Option<Vec<usize>> {
+        let Some(Ok(Self(cells))) = Self::recorded_by(load) else {
+            let width = Self::width_of(load);
+            let unsure = table.columns.iter().enumerate().positions(|(at, it)| {
+                telling_types(it).next().is_some() || width.is_some_and(|it| at >= it)
+            });
+            let (unsure, is_whole) = (unsure.collect_vec(), dropped_ids(table).is_empty());
+            let is_same = width == Some(table.columns.len()) && is_whole && unsure.is_empty();
+            return (!is_same).then_some(unsure);
+        };
+        let cells = cells.iter().flatten();
+        let is_there = |cell: &Cell| table.columns.iter().any(|it| it.id == cell.0);
+        // The fields of these go, or went, to another column that is still there.
+        let is_crossed = |column: &Column| {
+            let is_taken = |name: &String| table.columns.iter().any(|it| it.name == *name);
+            cells.clone().filter(|it| it.1 != column.name || it.0 != column.id).any(|it| {
+                is_there(it) && (it.1 == column.name || it.0 == column.id && is_taken(&it.1))
+            })
+        };
+        let is_other = |column: &Column| {
+            let own = cells.clone().find(|it| it.0 == column.id);
+            own.is_none_or(|it| {
+                (it.2, it.3) != (column.data_type, column.digits) && !it.2.is_some_and(is_integer)
+            }) || is_crossed(column)
+        };
+        let is_sure = cells.clone().all(is_there) && !table.columns.iter().any(is_crossed);
+        (!is_sure).then(|| table.columns.iter().positions(is_other).collect())
     }
 
-    /// Gives each name that the loads have recorded to the newest column that has had it.
-    pub fn note_former_names(table: &mut Table, loads: &[Record]) {
-        let shapes = loads.iter().filter(|it| Self::is_recorded_by(it));
-        let shapes = shapes.flat_map(|it| Self::of_load(it, table).unwrap_or_default());
-        let names = shapes.flat_map(|it| it.0).flatten().flat_map(|Cell(id, name, .., formers)| {
-            formers.into_iter().chain([name]).map(move |name| (name, id))
-        });
-        for (name, id) in names.into_grouping_map().max().into_iter().sorted() {
-            if let Some(column) = table.columns.iter_mut().find(|it| it.id == id && it.name != name)
-            {
-                column.former_names.push(name);
-            }
-        }
-    }
-
-    pub fn width_of(load: &Record) -> Option<usize> {
+    fn width_of(load: &Record) -> Option<usize> {
         load.words(WIDTH).find_map(|it| it.parse().ok())
     }
 
@@ -156,12 +161,6 @@ impl Shape {
         let ids = table.columns.iter().map(|it| it.id).merge(dropped.iter().copied());
         let cells = ids.map(|id| table.columns.iter().find(|it| it.id == id).map(cell));
         Self(cells.take(width).collect())
-    }
-
-    /// Which of the table's columns fills each cell.
-    pub fn places_in(&self, table: &Table) -> Vec<Option<usize>> {
-        let place = |cell: &Cell| table.columns.iter().position(|it| it.id == cell.0);
-        self.0.iter().map(|cell| place(cell.as_ref()?)).collect()
     }
 
     /// Whether a file has the same hashes under this as under the table's own columns.
@@ -188,12 +187,6 @@ impl Shape {
             cell.0 == column.id || cell.has_name_of(column) && filled().all(|it| it.id != cell.0)
         };
         filled().any(|column| !self.0.iter().flatten().any(|cell| takes(cell, column)))
-    }
-
-    /// The places of the cells whose columns are gone.
-    pub fn dropped_from(&self, table: &Table) -> Vec<usize> {
-        let is_gone = |own: &Cell| table.columns.iter().all(|it| it.id != own.0);
-        self.0.iter().positions(|it| it.as_ref().is_some_and(is_gone)).collect()
     }
 
     /// Whether a column has since got a type that tells more values apart.
@@ -244,10 +237,14 @@ fn ages(table: &Table) -> impl Iterator<Item = usize> + Clone {
     ends.take(MAX_GUESSED_WIDENINGS).chain([NOW]).rev()
 }
 
-/// A column's former types but for integers, which round nothing and are spelled alike in any other.
+/// A column's former types but for integers.
 fn telling_types(column: &Column) -> impl Iterator<Item = (usize, ColumnType)> {
-    use ColumnType::{BigInt, Int, SmallInt};
-    column.former_types.iter().copied().filter(|it| !matches!(it.1, SmallInt | Int | BigInt))
+    column.former_types.iter().copied().filter(|it| !is_integer(it.1))
+}
+
+/// Those round nothing, and are spelled alike in any wider type.
+fn is_integer(of: ColumnType) -> bool {
+    matches!(of, ColumnType::SmallInt | ColumnType::Int | ColumnType::BigInt)
 }
 
 /// Those of the columns that stood before the table's last.

@@ -73,6 +73,9 @@ pub struct Options {
     /// A last line of CSV that adds up the others is a row like them
     #[arg(long)]
     pub keep_totals: bool,
+    /// A last line of CSV without its end is whole
+    #[arg(long)]
+    pub finished: bool,
     /// The zone of times that name none, such as Europe/Oslo or +01:00
     #[arg(long, value_name = "ZONE", default_value = "UTC", allow_hyphen_values = true)]
     #[arg(value_parser = parse_zone)]
@@ -331,8 +334,6 @@ pub struct Findings {
     pub unended_bytes: Option<u64>,
     /// The column whose value that line ends in, unless a row above has the same key.
     pub open_column: Option<usize>,
-    /// The file has changed so lately that the line may go on.
-    pub may_grow: bool,
     /// For each column, whether any row leaves it to its default.
     pub defaulted: Vec<bool>,
 }
@@ -408,7 +409,6 @@ pub fn read(
         take,
     };
     let (row_bytes, read, mut unended_bytes) = (Cell::new(0), Cell::default(), None);
-    let mut may_grow = false;
     let text = |file: File| {
         let limit = if let Pass::Recalling(bytes) = pass { bytes } else { u64::MAX };
         let text = decoded(path, file, options).take(limit);
@@ -421,7 +421,6 @@ pub fn read(
             unended_bytes = is_in_line.then_some(bytes);
             let may_be_cut = pass == Pass::Checking && is_in_line && !is_compressed(path);
             let may_be_cut = may_be_cut && input.copy.is_none();
-            may_grow = may_be_cut && writers::age(path)? < writers::FINISHED_AFTER;
             if may_be_cut && writers::is_being_written(path, (&cursor).stream_position()?)? {
                 bail!(
                     "its last line has no end, and a program is still writing it, so that line \
@@ -441,7 +440,7 @@ pub fn read(
         source.last_column.filter(|_| !source.keys.as_ref().is_some_and(Keys::repeats_last));
     let replaced_rows = source.keys.map_or(0, Keys::replaced_rows);
     let (notes, defaulted) = (source.notes, source.ever_defaulted);
-    Ok(Findings { notes, replaced_rows, unended_bytes, open_column, may_grow, defaulted })
+    Ok(Findings { notes, replaced_rows, unended_bytes, open_column, defaulted })
 }
 
 impl Source<'_> {

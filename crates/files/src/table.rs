@@ -21,8 +21,6 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// Whether a row that is sent again replaces itself.
     pub is_keyed: bool,
-    /// Whether the node has shown its columns' former names and types, as one of 0.3.0 does not.
-    pub has_pasts: bool,
 }
 
 #[derive(Clone, Default)]
@@ -140,7 +138,7 @@ impl Table {
             let (id, is_keyed) = (id_of(first), first.get(4));
             let (schema, name): (&str, &str) = (first.get(11), first.get(12));
             let mut columns = rows.iter().map(column).collect_vec();
-            let has_pasts = note_pasts(&mut columns, first.get("id"), client).await?;
+            note_pasts(&mut columns, first.get("id"), client).await?;
             defaults::evaluate(&mut columns, client).await?;
             return Ok(Self {
                 name: if schema == "public" { name.into() } else { format!("{schema}.{name}") },
@@ -148,7 +146,6 @@ impl Table {
                 id,
                 columns,
                 is_keyed,
-                has_pasts,
             });
         }
         bail!("there is no table \"{name}\"; create it first")
@@ -245,8 +242,8 @@ impl Table {
     }
 }
 
-/// Gives the columns their former names and types. False if the node does not show those.
-async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow::Result<bool> {
+/// Gives the columns their former names and types.
+async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow::Result<()> {
     let sql = "SELECT * FROM pg_catalog.pg_tidemark_columns WHERE attrelid = $1";
     let rows = client.query_typed(sql, &[(&oid, Type::INT8)]).await.map_err(explain)?;
     for row in &rows {
@@ -256,7 +253,7 @@ async fn note_pasts(columns: &mut [Column], oid: i64, client: &Client) -> anyhow
             column.former_types = serde_json::from_str(list("former_types"))?;
         }
     }
-    Ok(rows.iter().flat_map(|row| row.columns()).any(|it| it.name() == "former_names"))
+    Ok(())
 }
 
 fn numbers_in(name: &str) -> impl Iterator<Item = &str> {

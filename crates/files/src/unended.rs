@@ -1,6 +1,6 @@
 //! A last line of CSV without its end. Many finished files have one, so it is loaded. But its writer
 //! may only have paused, and then its row is put right when the file comes again. A row that
-//! could not be put right is refused until the file has stood still for a while.
+//! could not be put right is refused, unless the user says that the file is finished.
 //!
 //! The load's record says how long its text was. So much of the later file gives that row again,
 //! and the record's digest proves it, so the ledger need hold none of the row's values.

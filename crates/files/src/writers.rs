@@ -8,11 +8,9 @@ use std::time::Duration;
 
 /// A busy writer that cannot be seen, as on another machine, changes its file within this time.
 const BUSY_WITHIN: Duration = Duration::from_secs(1);
-/// A file that has not changed for so long is taken to be finished.
-pub const FINISHED_AFTER: Duration = Duration::from_secs(600);
 
 /// A file from a machine whose clock is ahead counts as older too.
-pub fn age(path: &Path) -> io::Result<Duration> {
+fn age(path: &Path) -> io::Result<Duration> {
     Ok(path.metadata()?.modified()?.elapsed().unwrap_or_else(|ahead| ahead.duration()))
 }
 

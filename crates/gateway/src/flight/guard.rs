@@ -63,7 +63,11 @@ where
             };
             let lacks_token = peer.clone().filter(|it| !it.has_token);
             // A token would pass for the mark of a driver that has been told.
-            let receipt = head.extensions.get::<Arc<Receipt>>().filter(|_| !is_untold || purpose == Purpose::Begin).cloned();
+            let receipt = head
+                .extensions
+                .get::<Arc<Receipt>>()
+                .filter(|_| !is_untold || purpose == Purpose::Begin)
+                .cloned();
             if let Some(mut peer) = peer {
                 peer.is_untold = is_untold;
                 head.extensions.insert(peer);

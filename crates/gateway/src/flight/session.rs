@@ -466,7 +466,8 @@ impl Call {
             self.open_block()?;
             self.keep_name(&statement)?;
             let is_last = ends_call && statement.is_last(statements.as_slice());
-            let prepared = self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
+            let prepared =
+                self.interrupt.guard(self.session.connection.prepare(statement, &[])).await?;
             outcome = self.run(&prepared, Vec::new(), is_last).await?;
         }
         Ok(outcome)

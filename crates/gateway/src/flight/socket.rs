@@ -105,7 +105,9 @@ impl Caller {
             // Whatever the client goes on to do with this token is refused.
             return match purpose {
                 Purpose::Begin => Ok(None),
-                _ => Err(refusal("the token has expired, or belongs to another connection; connect again")),
+                _ => Err(refusal(
+                    "the token has expired, or belongs to another connection; connect again",
+                )),
             };
         };
         if matches!(purpose, Purpose::Other | Purpose::Handshake) {
@@ -125,9 +127,10 @@ impl Caller {
 
     async fn log_in(&self, header: Option<&str>, purpose: Purpose) -> Result<Peer> {
         self.check_open()?;
-        let user = self.shared.log_in(header, self.address).await?;
+        let user = self.shared.sessions.log_in(header, self.address).await?;
         let is_shared = purpose != Purpose::Handshake;
-        let known = |tokens: &mut Tokens<Peer>| is_shared.then(|| tokens.shared_by(&user)).flatten();
+        let known =
+            |tokens: &mut Tokens<Peer>| is_shared.then(|| tokens.shared_by(&user)).flatten();
         if let Some(peer) = known(&mut self.tokens.lock()) {
             return Ok(peer);
         }
@@ -142,7 +145,13 @@ impl Caller {
 
     async fn connect(&self, user: &User) -> Result<Connection> {
         let protocol = tidemark_query::Protocol::Flight;
-        let admit = || self.shared.admit(Client { user: user.clone(), protocol, address: self.address });
+        let admit = || {
+            self.shared.sessions.admit(Client {
+                user: user.clone(),
+                protocol,
+                address: self.address,
+            })
+        };
         let is_spare = |it: &Peer| it.session.try_lock().is_ok_and(|it| it.is_spare_for(user));
         let displace = || self.tokens.lock().displace(is_spare).is_some();
         if self.tokens.lock().is_crowded() {
@@ -152,9 +161,8 @@ impl Caller {
             Err(error) if error.code == Code::TOO_MANY_CONNECTIONS && displace() => admit().await,
             outcome => outcome,
         }?;
-        Ok(Connection::new(self.shared.clone(), admitted, settings))
+        Ok(Connection::new(self.shared.sessions.clone(), admitted, settings))
     }
-
 }
 
 fn refusal(message: &str) -> Error {
@@ -184,7 +192,12 @@ impl Peer {
         let (own, token): (_, Arc<str>) = (connection.session().clone(), random_nonce().into());
         connection.settle(false);
         caller.deadline.lift();
-        tokio::spawn(watch(own, token.clone(), Arc::downgrade(&caller.tokens), caller.deadline.clone()));
+        tokio::spawn(watch(
+            own,
+            token.clone(),
+            Arc::downgrade(&caller.tokens),
+            caller.deadline.clone(),
+        ));
         let session = Arc::new(Mutex::new(Session::new(connection)));
         let (shared, queue) = (caller.shared.clone(), Queue::default());
         Self { shared, session, queue, token, has_token: false, is_untold: false }

@@ -51,8 +51,7 @@ impl Named {
     }
 }
 
-impl Portal {
-}
+impl Portal {}
 
 impl Client {
     pub(super) async fn parse(&mut self, mut body: Body) -> Result<()> {

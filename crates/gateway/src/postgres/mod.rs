@@ -36,7 +36,7 @@ use login::Request;
 use reply::Cursor;
 use tidemark_session::connection::{Block, Connection, NOTICE, Reply, Settings};
 use tidemark_session::interrupt::Interrupt;
-use tidemark_sql::statement::{Statement, attempts_write};
+use tidemark_sql::statement::Statement;
 use types::Formats;
 use wire::{Body, Wire, violation};
 
@@ -169,7 +169,7 @@ impl Client {
             match (tag, self.state) {
                 (b'X', _) => break,
                 (b'S', _) | (_, State::Ready | State::Pipeline) => {}
-                (_, State::Skipping) => continue;,
+                (_, State::Skipping) => continue,
             }
             let working = self.connection.session().work();
             if let Err(error) = self.handle(tag, refusal.map(|()| body)).await {

@@ -30,6 +30,12 @@ pub async fn connect(server: &Server) -> Flight {
     Flight::new(endpoint.connect().await.unwrap())
 }
 
+pub async fn log_in(server: &Server) -> Flight {
+    let mut client = connect(server).await;
+    client.handshake("tidemark", "").await.unwrap();
+    client
+}
+
 /// The values of a result, column by column.
 async fn fetch(client: &mut Flight, mut info: FlightInfo) -> Vec<String> {
     let stream = client.do_get(info.endpoint.remove(0).ticket.unwrap()).await.unwrap();
@@ -413,7 +419,7 @@ async fn a_role_has_the_rights_that_it_has_in_sql() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_of_flight_commits_or_leaves_nothing() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     for (id, end, fails) in [(1, Rollback, false), (2, Commit, false), (3, Commit, true)] {
         let transaction = client.begin_transaction().await.unwrap();
         let (insert, own) = (format!("INSERT INTO t VALUES ({id})"), Some(transaction.clone()));
@@ -432,7 +438,7 @@ async fn a_transaction_of_flight_commits_or_leaves_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn what_follows_the_end_of_a_block_in_one_text_waits_for_the_commit() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     let cases = [
         ("ROLLBACK; INSERT INTO t VALUES (1)", Rollback),
         ("INSERT INTO t VALUES (2); COMMIT; INSERT INTO t VALUES (3)", Rollback),
@@ -503,7 +509,7 @@ async fn after_a_failed_commit_nothing_is_saved_outside_a_transaction() {
         INSERT INTO k VALUES (1, 0)";
     let (server, sql) = Server::with(setup).await;
     run_each(&sql, &["CREATE SCHEMA kept"]).await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     let transaction = client.begin_transaction().await.unwrap();
     let add = client.prepare("UPDATE k SET n = n + 10".into(), Some(transaction.clone()));
     let mut add = add.await.unwrap();
@@ -553,7 +559,7 @@ async fn the_calls_that_a_driver_makes_by_itself_succeed_where_statements_are_re
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_fails_on_a_row_fails_its_transaction() {
     let (server, sql) = Server::with(&format!("CREATE TABLE t (id int); {}", numbers(3))).await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     let failing = "SELECT 1 / (i - 2) FROM n";
     let text = format!("INSERT INTO t VALUES (1); {failing}");
     let error = client.execute(text.clone(), None).await.unwrap_err();
@@ -579,7 +585,7 @@ async fn a_query_that_fails_on_a_row_fails_its_transaction() {
 #[tokio::test(flavor = "multi_thread")]
 async fn ingests_with_and_without_nulls_commit_together() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     let transaction = client.begin_transaction().await.unwrap();
     // A batch without NULLs gets a schema that forbids them.
     for id in [Some(1), None] {
@@ -772,7 +778,7 @@ async fn a_call_with_two_names_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_commit_under_another_name_than_its_writes_saves_nothing() {
     let (server, sql) = Server::with("CREATE TABLE t (id bigint)").await;
-    let mut client = connect(&server).await;
+    let mut client = log_in(&server).await;
     let cases = [(1, None, "p:1"), (2, Some("p:2"), "p:2"), (3, Some("p:2"), "p:3")];
     for (id, of_write, of_commit) in cases {
         let (mut writer, mut committer) = (client.clone(), client.clone());

@@ -245,7 +245,7 @@ async fn a_lone_definition_and_a_change_of_its_names_do_not_both_succeed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_ingest_fills_the_table_that_it_creates_and_drops_no_other() {
     let (server, client) = Server::with("CREATE SCHEMA s").await;
-    let mut flight = flight::connect(&server).await;
+    let mut flight = flight::log_in(&server).await;
     flight::run(&mut flight, "SET search_path = s, public").await;
     for (number, (other, if_exists)) in
         iproduct!(["public", "pg_temp"], [Replace, Fail, Append]).enumerate()

@@ -34,13 +34,13 @@ impl Connection {
     /// Saves the transaction's rows, and makes its definitions.
     pub(super) async fn commit(&mut self) -> Result<()> {
         self.name_definitions()?;
-        self.check_name_is_used()?;
         self.transaction.name_use.lacks_rows = self.name_of_definitions().is_some();
         if self.transaction.repeat.is_some() {
             Box::pin(self.check_repeat()).await?;
         } else if self.transaction.name_use.lacks_rows {
             Box::pin(self.find_first_try()).await?;
         }
+        self.check_name_is_used()?;
         let stake = self.await_turns_to_commit().await;
         let outcome = match self.is_one_write()? {
             true => self.save(None).await,

@@ -39,8 +39,9 @@ impl Connection {
 
     /// Refuses to end a name that has named nothing, unless its client has marked where it ends.
     pub(super) fn check_name_is_used(&self) -> Result<()> {
-        let Transaction { name_use, is_explicit, is_writing, .. } = &self.transaction;
-        if name_use.chosen.is_none() || *is_explicit || *is_writing {
+        let Transaction { name_use, is_explicit, is_writing, repeat, .. } = &self.transaction;
+        // A repeat without a write fails by itself.
+        if name_use.chosen.is_none() || *is_explicit || *is_writing || repeat.is_some() {
             return Ok(());
         }
         Err(NO_ACTIVE_TRANSACTION.error(

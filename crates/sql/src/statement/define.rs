@@ -279,7 +279,7 @@ fn create_plain_view(lexer: &mut Lexer, replaces: bool) -> Result<Definition> {
     if lexer.words("with") {
         // Every view is one for those who may not read its sources.
         lexer.group(|lexer| match lexer.words("security_barrier") {
-            true if lexer.symbol(b'=') => lexer.value().map(drop),
+            true if lexer.symbol(b'=') => lexer.value().map(|_| ()),
             true => Ok(()),
             false => Err(Error::unsupported("an option of a view that is not materialized")),
         })?;

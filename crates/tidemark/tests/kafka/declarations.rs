@@ -154,9 +154,8 @@ async fn a_printed_tombstone_passes_only_after_its_own_delete() {
     let (_broker, cluster) = (BROKER.read().await, one_node().await);
     let wrapped = |id: &str, op| json!({"op": op, "before": {"id": id}, "after": {"id": id}});
     let flat = |id: &str, op| json!({"id": id, "__deleted": (op == "d").to_string()});
-    let forms: [(_, &dyn Fn(&str, &'static str) -> Value); 2] =
-        [(DEBEZIUM, &wrapped), (FLATTENED, &flat)];
-    for (options, form) in forms {
+    let forms: [fn(&str, &'static str) -> Value; 2] = [wrapped, flat];
+    for (options, form) in [DEBEZIUM, FLATTENED].into_iter().zip(forms) {
         let topic = Topic::new(1).await;
         let record = |(id, op): (_, Option<_>)| {
             let value = op.map_or("null".into(), |op| typed(&form(id, op)));

@@ -219,7 +219,11 @@ async fn a_load_by_an_earlier_release_is_known_between_any_drops() {
         desk.load_rows("a.csv", &["n", "tag"], 0..100).unwrap();
         desk.rows(FORGET_SHAPES).await;
         desk.rows("ALTER TABLE t DROP IF EXISTS a, DROP IF EXISTS b, DROP IF EXISTS c").await;
-        desk.load_rows("a.jsonl", &["n", "tag"], 0..120).unwrap();
+        // A load from between two drops is only found in the table.
+        if let Err(refusal) = desk.load_rows("a.jsonl", &["n", "tag"], 0..120) {
+            assert!(refusal.contains("twice") && (1..3).contains(&earlier.len()), "{refusal}");
+            desk.load_rows("rest.jsonl", &["n", "tag"], 100..120).unwrap();
+        }
         assert!(desk.load_rows("b.csv", &["n", "tag"], 30..90).unwrap_err().contains("twice"));
         desk.load_rows("b.csv", &["n", "tag"], 120..200).unwrap();
         assert_eq!(desk.rows(COUNTS).await, ["200 200"], "{earlier:?}");
@@ -311,14 +315,17 @@ async fn new_rows_are_not_taken_for_old_ones_without_a_column_that_is_still_ther
     desk.rows("ALTER TABLE t DROP unused").await;
     load(2, 250..300);
     load(3, 0..50);
-    // Nor if some rows of a load by 0.1.0 end in NULL.
+    // But 0.1.0 may have saved any value as NULL, so there the user must say.
     desk.rows("TRUNCATE t").await;
     load(4, 270..300);
     desk.rows(
         "UPDATE tidemark_loads SET sample = regexp_replace(sample, ' [^0-9a-f][^ ]*', '', 'g')",
     )
     .await;
-    load(5, 0..0);
+    let lines = (0..300).map(|n| format!("{n},{}\n", n + 5)).join("");
+    desk.write("5.csv", format!("n,kw\n{lines}"));
+    assert!(desk.run(&["load", "t", "5.csv"]).unwrap_err().contains("say --new"));
+    desk.run(&["load", "t", "5.csv", "--new"]).unwrap();
     assert_eq!(desk.rows(COUNTS).await, ["600 300"]);
 }
 
@@ -422,5 +429,35 @@ async fn a_folder_goes_on_loading_after_a_column_is_replaced() {
         assert!(load("b.csv", 150..200).unwrap().contains(" 50 rows"), "{of} {drops}");
         let counts = desk.rows("SELECT count(*), count(DISTINCT n), count(kw) FROM t").await;
         assert_eq!(counts, ["200 200 200"], "{of} {drops}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_refused_if_only_the_table_shows_its_rows_unless_it_is_said_to_be_new() {
+    let desk = Desk::start("CREATE TABLE t (n int)").await;
+    let swap =
+        "ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME z TO b";
+    // The load is of 0.3.0, and came between two drops and before a widening.
+    let widen = format!("{FORGET_SHAPES}; COMMIT; ALTER TABLE t DROP a, ALTER kw TYPE float8");
+    for change in ["ALTER TABLE t DROP a", swap, &widen] {
+        desk.rows("DROP TABLE t; CREATE TABLE t (gone int, n int, a text, b text, kw real)").await;
+        desk.rows("ALTER TABLE t DROP gone").await;
+        let load = |name: &str, numbers: Vec<u32>, flags: &[&str]| {
+            let lines = numbers.into_iter().map(|n| format!("{n},a{n},b{n},{n}.123456789\n"));
+            let fields =
+                if name == "all.csv" || !change.contains("DROP") { "n,a" } else { "n,other" };
+            desk.write(name, format!("{fields},b,kw\n{}", lines.format("")));
+            desk.run(&[&["load", "t", name, "--skip-extra-columns"], flags].concat())
+        };
+        load("all.csv", (0..400).collect(), &[]).unwrap();
+        desk.rows(change).await;
+        let part = || (100..300).rev().collect();
+        assert!(load("part.csv", part(), &[]).unwrap_err().contains("say --new"), "{change}");
+        load("next.csv", (400..500).collect(), &[]).unwrap();
+        assert_eq!(desk.rows(COUNTS).await, ["500 500"], "{change}");
+        for _ in 0..2 {
+            load("part.csv", part(), &["--new"]).unwrap();
+        }
+        assert_eq!(desk.rows(COUNTS).await, ["700 500"], "{change}");
     }
 }

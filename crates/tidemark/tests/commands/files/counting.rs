@@ -219,10 +219,8 @@ async fn a_path_that_gives_other_rows_is_refused_whichever_release_loaded_it() {
         load("monday.csv.gz", 0..100, kw).unwrap();
         let cut = format!("sample = regexp_replace(sample, ' [{marks}][^ ]*', '', 'g')");
         desk.rows(&format!("UPDATE tidemark_loads SET {cut}")).await;
-        // An older load may have been made before the table had that column.
-        let cause = if kw.is_empty() && marks != "<;" { "or columns" } else { "from this path" };
         let said = load("monday.csv.gz", 0..110, "5").unwrap_err();
-        assert!(said.contains(cause), "{marks}: {said}");
+        assert!(said.contains("from this path"), "{marks}: {said}");
         load("tuesday.csv.gz", 100..200, "5").unwrap();
         assert_eq!(desk.rows("SELECT count(*), count(DISTINCT n) FROM t").await, ["200 200"]);
     }
@@ -518,7 +516,8 @@ async fn a_rewritten_file_is_known_after_its_table_has_gained_a_column() {
         }
         desk.rows(&format!("ALTER TABLE {table} ADD COLUMN volts int")).await;
         let said = load(later, ", 230 AS volts", "1, 110").unwrap_err();
-        assert!(said.contains(": 100 o") && said.contains("or columns"), "{said}");
+        let cause = if is_old { "from this path" } else { "or columns" };
+        assert!(said.contains(": 100 o") && said.contains(cause), "{said}");
         load("next.parquet", ", 230 AS volts", "101, 210").unwrap();
         assert_eq!(desk.rows(&format!("SELECT count(*) FROM {table}")).await, ["210"]);
     }

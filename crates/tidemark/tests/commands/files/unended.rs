@@ -104,7 +104,7 @@ async fn a_half_row_is_put_right_though_its_load_had_other_columns() {
 }
 
 #[tokio::test]
-async fn a_line_that_could_not_be_taken_back_waits_until_its_file_is_finished() {
+async fn a_line_that_could_not_be_taken_back_is_refused_unless_its_file_is_said_to_be_finished() {
     let desk = Desk::start("CREATE TABLE t (n int)").await;
     let keyed = "(day date, n int PRIMARY KEY)";
     let expiring = "(day date, n int) WITH (time_column = 'day', retention = '9 days')";
@@ -126,7 +126,8 @@ async fn a_line_that_could_not_be_taken_back_waits_until_its_file_is_finished() 
             } else {
                 let file = std::fs::File::open(desk.cluster.dir.path().join("t.csv")).unwrap();
                 file.set_modified(std::time::UNIX_EPOCH).unwrap();
-                desk.run(&["load", "t", "t.csv"]).unwrap();
+                assert_eq!(desk.run(&["load", "t", "t.csv"]).is_err(), is_refused);
+                desk.run(&["load", "t", "t.csv", "--finished"]).unwrap();
                 expected.truncate(if columns == keyed { 1 } else { 2 });
                 expected.push(format!("{day} 10"));
             }
@@ -166,12 +167,10 @@ async fn a_half_row_is_put_right_after_its_column_is_widened() {
 }
 
 impl Desk {
-    /// As if its writer had paused for long.
-    fn load_old_text(&self, text: &str, flags: &[&str]) -> Result<String, String> {
+    /// As if the user took it for finished.
+    fn load_finished(&self, text: &str, flags: &[&str]) -> Result<String, String> {
         self.write("t.csv", text);
-        let file = std::fs::File::open(self.cluster.dir.path().join("t.csv")).unwrap();
-        file.set_modified(std::time::UNIX_EPOCH).unwrap();
-        self.run(&[&["load", "t", "t.csv"], flags].concat())
+        self.run(&[&["load", "t", "t.csv", "--finished"], flags].concat())
     }
 }
 
@@ -191,7 +190,7 @@ async fn a_row_that_half_a_key_has_replaced_comes_back() {
         for digit in "10234".chars() {
             text.push(digit);
             for flags in [&[][..], &[], &["--again"]] {
-                desk.load_old_text(&text, flags).unwrap();
+                desk.load_finished(&text, flags).unwrap();
             }
             let id = text.rsplit(',').next().unwrap();
             let loaded = desk.rows("SELECT id FROM t WHERE note = 'new' AND id <> 7").await;
@@ -213,10 +212,10 @@ async fn a_replaced_row_comes_back_only_in_place_of_the_half_one() {
     ] {
         desk.rows("DROP TABLE t; CREATE TABLE t (note text, kw int, id int PRIMARY KEY)").await;
         desk.rows("INSERT INTO t VALUES ('secret', 1, 10)").await;
-        desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+        desk.load_finished("kw,id\n5,7\n6,10", &[]).unwrap();
         desk.rows(between).await;
         if is_loaded_again {
-            desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+            desk.load_finished("kw,id\n5,7\n6,10", &[]).unwrap();
         }
         desk.load_text("t.csv", "kw,id\n5,7\n6,102\n").unwrap();
         let expected = [&["5 7"], expected, &["6 102"]].concat();
@@ -230,15 +229,15 @@ async fn a_replaced_row_is_kept_only_for_roles_that_may_read_its_table() {
     desk.rows("CREATE USER ann PASSWORD 'a'").await;
     desk.rows("INSERT INTO t VALUES (1, 10)").await;
     let url = desk.cluster.nodes[0].url_for("ann", "a");
-    desk.load_old_text("kw,id\n5,7\n6,10", &[]).unwrap();
+    desk.load_finished("kw,id\n5,7\n6,10", &[]).unwrap();
     desk.rows("GRANT INSERT, UPDATE ON t TO ann; GRANT ALL ON tidemark_loads TO ann").await;
     let kept = "SELECT count(*) FROM tidemark_loads WHERE table_id LIKE '%replaced'";
     let seen = || desk.run(&["export", kept, "-", "--connect", &url]).unwrap();
     assert!(seen().ends_with("\n0"));
-    desk.load_old_text("kw,id\n5,7\n6,10", &["--connect", &url]).unwrap();
+    desk.load_finished("kw,id\n5,7\n6,10", &["--connect", &url]).unwrap();
     desk.rows("GRANT SELECT, DELETE ON t TO ann").await;
     assert!(seen().ends_with("\n1"));
-    desk.load_old_text("kw,id\n5,7\n6,102\n", &["--connect", &url]).unwrap();
+    desk.load_finished("kw,id\n5,7\n6,102\n", &["--connect", &url]).unwrap();
     assert_eq!(desk.rows("TABLE t ORDER BY id").await, ["5 7", "1 10", "6 102"]);
     assert_eq!(desk.rows(kept).await, ["0"]);
 }
