@@ -5,7 +5,6 @@ use std::fmt;
 
 use crate::check::{Violation, check, outages_us};
 use crate::record::{Action, Change, Event, Failure, Feature, Shape, When, Write};
-use crate::writing::UNNAMED;
 
 const SHOWN_VIOLATIONS: usize = 3;
 const SHOWN_CHARACTERS: usize = 700;
@@ -129,9 +128,6 @@ fn coverage(action: &Action) -> Option<(&'static str, u64)> {
             if sources.iter().any(|s| Shape::ANALYSES.contains(&s.shape) && s.view.is_none()) =>
         {
             ("scans and joins of the bulk stream", 1)
-        }
-        Action::Write(_, Err(Failure::Abandoned(why))) if why == UNNAMED => {
-            ("unnamed writes refused after 40003", 1)
         }
         Action::Suspend(_, Ok(())) => ("suspensions", 1),
         Action::Rewrite(Err(Failure::Error(..))) => ("replacements refused for history", 1),

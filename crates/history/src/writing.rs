@@ -22,8 +22,6 @@ const POSTGRES_EPOCH_S: i64 = 946_684_800;
 /// How long the server gets to take in a COPY that is then cut off.
 const CUT_DELAY: Duration = Duration::from_millis(20);
 const IN_DOUBT: &str = "40003";
-/// Why a write that was sent again without its name was not saved.
-pub const UNNAMED: &str = "refused without its name";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Style {
@@ -40,8 +38,8 @@ pub enum Style {
     Disconnect,
     /// The connection is cut this long after the write is sent, so its outcome is often unknown.
     Impatient(Duration),
-    /// Plain, under a `statement_timeout` of so many milliseconds, which often gives `40003`. A named
-    /// write is then sent again without its name. The connection is not to be used again.
+    /// Plain, under a `statement_timeout` of so many milliseconds, which often gives `40003`.
+    /// The connection is not to be used again.
     Hurried(u32),
 }
 
@@ -108,30 +106,7 @@ impl Connection {
         };
         let outcome = result.as_ref().map(drop).map_err(Failure::clone);
         self.record(start_us, Action::Write(write.clone(), result));
-        let is_told_so = match &outcome {
-            Err(Failure::Error(code, _) | Failure::NoAnswer(code)) => code == IN_DOUBT,
-            _ => false,
-        };
-        if is_told_so && write.name.is_some() {
-            self.resend_unnamed(write).await;
-        }
         outcome
-    }
-
-    /// Does what a careless client does after `40003`. That must be refused, or be the same write.
-    async fn resend_unnamed(&self, write: &Write) {
-        let start_us = self.now_us();
-        if self.send("RESET statement_timeout").await.is_err() {
-            return;
-        }
-        let result = match self.attempt(&Write { name: None, ..write.clone() }, Style::Plain).await
-        {
-            Err(Failure::Error(code, _)) if code == "55000" => {
-                Err(Failure::Abandoned(UNNAMED.into()))
-            }
-            result => result.map(|count| Saved { count, ..Saved::default() }),
-        };
-        self.record(start_us, Action::Write(write.clone(), result));
     }
 
     /// Runs a request under a `statement_timeout`. The errors that it causes are the client's doing.

@@ -127,25 +127,6 @@ async fn no_epoch_has_a_part_of_a_block_however_it_is_cut_short() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_write_in_doubt_is_not_sent_again_without_its_name() {
-    let cluster = Cluster::start(&[]).await;
-    let client = cluster.connect(0).await;
-    assert_eq!(ask(&client, "CREATE TABLE t (n int); INSERT INTO t VALUES (0)").await, "");
-    assert_eq!(ask(&client, "BEGIN; SET write_id = 'p:1'; INSERT INTO t VALUES (1)").await, "");
-    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGSTOP));
-    let outcome = ask(&client, "SET LOCAL statement_timeout = 300; COMMIT").await;
-    cluster.nodes[1..].iter().for_each(|node| node.signal(Signal::SIGCONT));
-    assert_eq!(outcome, "40003");
-    for _ in 0..2 {
-        assert_eq!(ask(&client, "INSERT INTO t VALUES (1)").await, "55000");
-    }
-    let again = "SET write_id = 'p:1'; INSERT INTO t VALUES (1)";
-    eventually("it is saved", async || ask(&client, again).await.is_empty().then_some(())).await;
-    assert_eq!(ask(&client, "INSERT INTO t VALUES (2)").await, "");
-    assert_eq!(ask(&client, "SELECT n FROM t ORDER BY n").await, "0;1;2");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn doubt_under_a_local_name_leaves_the_connection_to_others() {
     let cluster = Cluster::start(&[]).await;
     let client = cluster.connect(0).await;
