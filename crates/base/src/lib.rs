@@ -21,6 +21,7 @@ pub mod rows;
 pub mod shelf;
 pub mod stop;
 pub mod sync_gate;
+pub mod usage;
 pub mod waits;
 
 pub use budget::{Budget, Reservation};

@@ -12,7 +12,7 @@ use crate::check::{self, Checked};
 use crate::client::{Client, Execute, Failure, Read, Select};
 use crate::clock::{self, Micros};
 use crate::fault;
-use crate::load::{self, Bench, Load, Record};
+use crate::load::{self, Bench, Load, Record, Timekeeper};
 use crate::measure::{Measured, Meter, Report, own_cpu_s, stored_bytes_per_row};
 use crate::progress::Progress;
 use crate::target::Target;
@@ -49,11 +49,13 @@ pub async fn run(
     let metered = if share.is_first() { target.http.clone() } else { Vec::new() };
     let meter = Meter::start(bench.nodes.first(), metered);
     let cpu_s = own_cpu_s();
+    let mut timekeeper = Timekeeper::new(&load);
     let deal = async {
         let dealt = fault::deal(load.clone(), bench.settings.fault?, target.local.clone()).await;
         dealt.map_err(|error| bench.note_problem(format!("during the fault: {error:#}"))).ok()
     };
-    let (drained, dealt) = tokio::join!(watch(&load, clients, &mut progress), deal);
+    let (drained, dealt, ()) =
+        tokio::join!(watch(&load, clients, &mut progress), deal, timekeeper.follow());
     let cpu_s = own_cpu_s() - cpu_s;
     // Its node may have been lost during the load.
     client.disconnect();
@@ -61,11 +63,12 @@ pub async fn run(
     let flush = async { Ok(flush(&bench, &mut client).await) };
     let flushed = bench.team.announce(flush).await?;
     tokio::time::sleep(Duration::from_millis(bench.settings.linger_ms)).await;
-    let usage = meter.finish().await;
+    let (usage, ()) = tokio::join!(meter.finish(), timekeeper.stop());
 
     progress.say("\nChecking the views against the input.");
     let began = clock::now();
     let fetched = bench.team.swap(load.fetch_epochs(&mut client, PATIENCE).await).await?;
+    let timing = timekeeper.finish().await;
     let record = Record::gather(&load, drained, cpu_s).await?;
     let mut checked = Checked::default();
     let check = async {
@@ -82,8 +85,16 @@ pub async fn run(
     let report = move || {
         let dirs = target.local.into_iter().map(|node| node.dir).collect();
         let stored_bytes_per_row = stored_bytes_per_row(dirs);
-        let measured =
-            Measured { nodes, record, dealt, usage, stored_bytes_per_row, checked, check_s };
+        let measured = Measured {
+            nodes,
+            record,
+            dealt,
+            usage,
+            timing,
+            stored_bytes_per_row,
+            checked,
+            check_s,
+        };
         Report::new(&load, measured)
     };
     Ok(Some(spawn_blocking(report).await?))

@@ -31,6 +31,11 @@ impl Value {
         }
     }
 
+    /// A number, and anything else as 0.
+    pub fn float(&self) -> f64 {
+        if let Self::Number(number) = self { *number } else { 0.0 }
+    }
+
     /// A total order, with NULL first.
     pub fn order(&self, other: &Self) -> Ordering {
         let rank = |value: &Self| match value {

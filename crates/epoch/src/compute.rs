@@ -6,6 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_base::usage::Work;
 use tidemark_base::{
     ArrangementId, Attempt, Homes, NodeId, Parcel, PartitionId, PartitionSplit, Pin, Position,
     RegionId, RelationId, Result, WriteAt, env,
@@ -198,5 +199,5 @@ pub struct Finished {
 pub async fn compute_off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    env::blocking(|| env::contain(work)).await
+    env::blocking(|| Work::Views.run(|| env::contain(work))).await
 }

@@ -9,6 +9,7 @@ import { nodesPage } from "./nodes.js";
 import { overview } from "./overview.js";
 import { queriesPage } from "./queries.js";
 import { events, logIn, logOut, NO_ANSWER, poll, readStatus, select, trouble } from "./session.js";
+import { timePage } from "./time.js";
 import { viewPage } from "./view.js";
 import { viewsPage } from "./views.js";
 
@@ -19,6 +20,7 @@ import { viewsPage } from "./views.js";
 const PAGES = new Map([
   ["Overview", overview],
   ["Nodes", nodesPage],
+  ["Time", timePage],
   ["Views", (signal, name) => (name ? viewPage(signal, name) : viewsPage(signal))],
   ["Kafka", kafkaPage],
   ["Queries", queriesPage],

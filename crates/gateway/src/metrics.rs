@@ -15,6 +15,8 @@ use crate::freshness::Freshness;
 /// Counting files takes time, so a scrape reports the last count, and starts another if it is older
 /// than this.
 const RECOUNT_AFTER: Duration = Duration::from_secs(5);
+/// The unit of `getrusage` on Linux.
+const BLOCK_BYTES: f64 = 512.0;
 /// `getrusage` gives KiB, but bytes on macOS.
 const PEAK_UNIT_BYTES: f64 = if cfg!(target_os = "macos") { 1.0 } else { 1024.0 };
 
@@ -250,6 +252,16 @@ impl Page {
             self.put("process_open_fds", "Open files and sockets", open as f64);
         }
         if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+            for (name, help, blocks) in [
+                (
+                    "tidemark_disk_read_bytes_total",
+                    "Read from disks, not the cache",
+                    usage.block_reads(),
+                ),
+                ("tidemark_disk_written_bytes_total", "Written to files", usage.block_writes()),
+            ] {
+                self.put(name, help, blocks as f64 * BLOCK_BYTES);
+            }
             let micros = (usage.user_time() + usage.system_time()).num_microseconds();
             self.put("process_cpu_seconds_total", "User and system CPU time", micros as f64 / 1e6);
             let peak_bytes = usage.max_rss() as f64 * PEAK_UNIT_BYTES;

@@ -45,10 +45,12 @@ mod status;
 mod system;
 #[doc(hidden)]
 pub mod testing;
+mod timing;
 mod transactions;
 mod turns;
 mod upkeep;
 mod usage;
+mod view_costs;
 mod view_list;
 mod whole_reads;
 mod writes;
@@ -253,6 +255,8 @@ impl Node {
         node.serve_splits();
         node.serve_cold();
         node.serve_exchange_stats();
+        node.serve_usage();
+        node.serve_costs();
         let is_member = dir.join(IDENTITY).exists();
         let mut joining = Box::pin(node.clone().join(dir, log, zone, join));
         // Its first steps are taken here, so that the node can be founded as soon as this returns.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::future::join_all;
@@ -29,6 +29,10 @@ pub enum SystemTable {
     Exchange,
     SlowWrites,
     SlowEpochs,
+    EpochPhases,
+    NodeCpu,
+    NodeWaits,
+    ViewOperators,
     Sources,
     Sinks,
     ColdObjects,
@@ -78,7 +82,7 @@ requests! {
 }
 
 impl SystemTable {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 17] = [
         Self::Nodes,
         Self::Regions,
         Self::Epochs,
@@ -89,6 +93,10 @@ impl SystemTable {
         Self::Exchange,
         Self::SlowWrites,
         Self::SlowEpochs,
+        Self::EpochPhases,
+        Self::NodeCpu,
+        Self::NodeWaits,
+        Self::ViewOperators,
         Self::Sources,
         Self::Sinks,
         Self::ColdObjects,
@@ -109,24 +117,67 @@ impl SystemTable {
             Self::Exchange => "exchange",
             Self::SlowWrites => "slow_writes",
             Self::SlowEpochs => "slow_epochs",
+            Self::EpochPhases => "epoch_phases",
+            Self::NodeCpu => "node_cpu",
+            Self::NodeWaits => "node_waits",
+            Self::ViewOperators => "view_operators",
             Self::ColdObjects => "cold_objects",
         }
     }
 
     fn columns(self) -> Vec<(&'static str, ColumnType)> {
-        use ColumnType::{BigInt, Int, Text, TimestampTz};
+        use ColumnType::{BigInt, Double, Int, Text, TimestampTz};
         let steps = [
             ("node_id", Int),
             ("began_at", TimestampTz),
-            ("total_ms", ColumnType::Double),
+            ("total_ms", Double),
             ("error", Text),
             ("step", Text),
             ("step_node_id", Int),
-            ("step_ms", ColumnType::Double),
+            ("step_ms", Double),
         ];
         let columns: &[_] = match self {
             Self::SlowWrites => &[&[("region_id", Int), ("position", BigInt)], &steps[..]].concat(),
             Self::SlowEpochs => &[&[("epoch", BigInt)], &steps[..]].concat(),
+            Self::EpochPhases => &[
+                ("epoch", BigInt),
+                ("began_at", TimestampTz),
+                ("place", Int),
+                ("phase", Text),
+                ("stage", Int),
+                ("nodes", Int),
+                ("half_ms", Double),
+                ("p90_ms", Double),
+                ("last_ms", Double),
+                ("last_node_id", Int),
+            ],
+            Self::NodeCpu => &[
+                ("node_id", Int),
+                ("work", Text),
+                ("cpu_seconds", Double),
+                ("recent_cores", Double),
+            ],
+            Self::NodeWaits => &[
+                ("node_id", Int),
+                ("cause", Text),
+                ("wait_seconds", Double),
+                ("recent_share", Double),
+                ("waits", BigInt),
+                ("recent_mean_ms", Double),
+            ],
+            Self::ViewOperators => &[
+                ("name", Text),
+                ("cohort", Int),
+                ("operator", Int),
+                ("step", Text),
+                ("shared_by", Int),
+                ("cpu_ms", Double),
+                ("rows_in", BigInt),
+                ("rows_out", BigInt),
+                ("lookups", BigInt),
+                ("entries_written", BigInt),
+                ("bytes_written", BigInt),
+            ],
             Self::Nodes => &[
                 ("node_id", Int),
                 ("address", Text),
@@ -165,14 +216,14 @@ impl SystemTable {
                 ("error", Text),
                 ("row_count", BigInt),
                 ("cpu_ms", BigInt),
-                ("last_cpu_ms", ColumnType::Double),
+                ("last_cpu_ms", Double),
                 ("state_bytes", BigInt),
                 ("cohort", Int),
                 ("backfilled_rows", BigInt),
-                ("progress", ColumnType::Double),
+                ("progress", Double),
                 ("backlog_rows", BigInt),
                 ("backlog_bytes", BigInt),
-                ("backlog_seconds", ColumnType::Double),
+                ("backlog_seconds", Double),
                 ("outdated", Text),
             ],
             Self::Fences => &[("name", Text), ("kind", Text), ("reason", Text)],
@@ -231,6 +282,10 @@ pub(crate) fn numbers<T>(rows: &[T], value: impl Fn(&T) -> u64) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| value(row) as i64)))
 }
 
+pub(crate) fn floats<T>(rows: &[T], value: impl Fn(&T) -> Option<f64>) -> ArrayRef {
+    Arc::new(rows.iter().map(value).collect::<Float64Array>())
+}
+
 pub(crate) fn texts<T>(rows: &[T], value: impl Fn(&T) -> Option<String>) -> ArrayRef {
     Arc::new(rows.iter().map(value).collect::<StringArray>())
 }
@@ -253,6 +308,10 @@ impl Node {
             SystemTable::EpochPins => epoch_pins(cluster, listed).await?,
             SystemTable::EpochErrors => epoch_errors(cluster, listed).await?,
             SystemTable::ColdObjects => self.cold_objects(wanted).await?,
+            SystemTable::EpochPhases => crate::timing::epoch_phases(cluster, *listed.start()).await,
+            SystemTable::NodeCpu => self.node_cpu().await,
+            SystemTable::NodeWaits => self.node_waits().await,
+            SystemTable::ViewOperators => self.view_operators().await?,
             SystemTable::Exchange => self.exchanges().await,
             SystemTable::SlowWrites | SystemTable::SlowEpochs => self.slow_steps(table).await?,
         };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tidemark_base::machine::StateMachine;
-use tidemark_base::{Attempt, Code, Epoch, GroupId, Position, Result, Timestamp};
+use tidemark_base::{Attempt, Code, Epoch, GroupId, Position, Result, Timestamp, usage};
 use tidemark_cluster::{Cluster, News};
 use tidemark_meta::EpochRecord;
 use tidemark_replication::Reserve;
@@ -131,7 +131,11 @@ impl Crew {
         while let Some((group, replica)) = work.waiting.pop_front() {
             let replicas = work.replicas;
             MutexGuard::unlocked(&mut work, move || {
-                let maintained = match maintain(self, &replica, replicas) {
+                let kind = match replica.machine {
+                    Machine::Region(..) => usage::Work::Segments,
+                    Machine::State(..) => usage::Work::ViewState,
+                };
+                let maintained = match kind.run(|| maintain(self, &replica, replicas)) {
                     Err(error) if error.code == Code::DISK_FULL => {
                         self.readable.lock().forget_before(Epoch(u64::MAX));
                         self.free_room(&replica).and(Err(error))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Float64Array};
+use arrow::array::ArrayRef;
 use tidemark_base::{Error, RelationId, Result};
 use tidemark_catalog::{Backlog, Catalog, Standing};
 use tidemark_cluster::Cluster;
@@ -11,7 +11,7 @@ use tidemark_epoch::compute_off_thread;
 use tidemark_meta::{Progress, RelationStats, expired};
 use tidemark_views::lasting_fault;
 
-use crate::system::{numbers, texts};
+use crate::system::{floats, numbers, texts};
 
 struct Row<'a> {
     name: &'a str,
@@ -98,8 +98,4 @@ async fn lasting_faults(catalog: Arc<Catalog>) -> Result<BTreeMap<RelationId, St
         Ok(catalog.live().filter_map(|it| Some((it.id, lasting_fault(&catalog, it)?))).collect())
     })
     .await
-}
-
-fn floats(rows: &[Row], value: impl Fn(&Row) -> Option<f64>) -> ArrayRef {
-    Arc::new(rows.iter().map(value).collect::<Float64Array>())
 }

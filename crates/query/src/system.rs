@@ -177,6 +177,7 @@ impl System {
             }
             Self::Node(
                 table @ (SystemTable::EpochErrors
+                | SystemTable::ViewOperators
                 | SystemTable::Sources
                 | SystemTable::Sinks
                 | SystemTable::ColdObjects),

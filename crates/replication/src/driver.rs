@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidemark_base::room::Room;
+use tidemark_base::usage::Work;
 use tidemark_base::{GroupId, NodeId, Timestamp, env, waits};
 use tidemark_net::{Gather, Lane, Net, Pace};
 use tokio::sync::{mpsc, watch};
@@ -285,7 +286,8 @@ impl Driver {
                 self.spawn(change, move |it, outcome| it.core.on_changed(group, outcome));
             }
             Job::Save { group, machine } => {
-                let save = env::blocking(move || machine.save_checkpoint());
+                let save =
+                    env::blocking(move || Work::Checkpoints.run(|| machine.save_checkpoint()));
                 self.spawn(save, move |it, saved| it.core.on_saved(group, saved));
             }
             Job::Checkpoint { errand, machine } => {

@@ -17,8 +17,10 @@
 //! new boot, it takes nothing more from an older one.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tidemark_base::usage::Wait;
 use tidemark_base::{GroupId, NodeId, env};
 use tidemark_net::{Lane, Pace, Service};
 
@@ -224,6 +226,9 @@ impl Links {
             if is_wanted && link.unsent_ticks >= PULSE_TICKS {
                 link.make_due(node, &mut self.due);
             }
+        }
+        if self.own.round_trip_us > 0 {
+            Wait::Network.note(Duration::from_micros(self.own.round_trip_us.into()));
         }
         has_died
     }

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidemark_base::usage::Wait;
 use tidemark_base::{Code, GroupId, Set, env};
 use tidemark_net::{Gather, Pace};
 use tokio::sync::oneshot;
@@ -97,6 +98,7 @@ async fn run(log: Arc<dyn Log>, Writer { incoming, timer }: Writer, report: impl
             }
         }
         let took = timer.stop();
+        Wait::LogSync.note(took);
         if took >= SLOW_SYNC {
             let bytes: usize = writes.iter().map(Write::bytes).sum();
             tracing::warn!(?took, bytes, "the disk is slow to sync the log");
@@ -135,6 +137,7 @@ fn take_batch(queue: &mut Vec<Queued>) -> Vec<Queued> {
 #[cfg(test)]
 mod tests {
     use tidemark_base::RegionId;
+    use tidemark_base::usage::Wait;
 
     use super::*;
     use crate::wire::{Mark, new_entry};

@@ -7,6 +7,8 @@ mod growing;
 mod harness;
 #[path = "healing/partitions.rs"]
 mod partitions;
+#[path = "healing/timing.rs"]
+mod timing;
 #[path = "healing/upgrading.rs"]
 mod upgrading;
 #[path = "healing/zones.rs"]

@@ -118,6 +118,9 @@ async fn the_meters_are_checked_in_shares_and_a_stalled_share_shows() {
     let report = first.finish().await;
     assert_eq!(report["rows_saved"], report["rows_offered"]);
     assert!(report["dashboard_answers_checked"].as_u64() > Some(0));
+    for table in ["freshness", "phases", "cpu", "waits", "operators"] {
+        assert!(report["time"][table]["rows"][0][1].as_f64() > Some(0.0), "{table}");
+    }
     assert_eq!(report["point_reads"], 200);
     assert_eq!(report["per_view"].as_array().unwrap().len(), 12);
     assert!(report["worst_view"]["p99_s"].as_f64() >= report["freshness_p99_s"].as_f64());

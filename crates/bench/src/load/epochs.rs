@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::Type;
 
 use super::{Entry, Load};
@@ -34,6 +35,16 @@ pub struct Epochs {
     pub through: u64,
     /// For each region, the epochs in which its end moved, with the new end.
     ends: HashMap<u32, Vec<(u64, u64)>>,
+}
+
+/// The times of an epoch's oldest write. What never happened is at the end of time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Oldest {
+    pub due: Micros,
+    pub sent: Micros,
+    pub saved: Micros,
+    /// A statement is saved only when its epoch commits.
+    pub is_statement: bool,
 }
 
 /// Whether a write is in an epoch.
@@ -70,13 +81,19 @@ impl Epochs {
         ends.get(ends.partition_point(|(_, end)| *end < position)).map(|(epoch, _)| *epoch)
     }
 
-    /// For each epoch, when the oldest of the writes that first show in it was due. Those that are
-    /// in no known epoch count for `u64::MAX`.
-    pub fn oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<u64, Micros> {
+    /// For each epoch, the oldest of the writes that first show in it. Those that are in no known
+    /// epoch count for `u64::MAX`.
+    pub fn oldest<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> BTreeMap<u64, Oldest> {
         let mut oldest = BTreeMap::new();
         for entry in entries {
-            let due = oldest.entry(self.first_with(entry).unwrap_or(u64::MAX)).or_insert(entry.due);
-            *due = entry.due.min(*due);
+            let own = Oldest {
+                due: entry.due,
+                sent: entry.sent.get().copied().unwrap_or(Micros::MAX),
+                saved: entry.saved.get().map_or(Micros::MAX, |saved| saved.at),
+                is_statement: entry.rows() == 0,
+            };
+            let known = oldest.entry(self.first_with(entry).unwrap_or(u64::MAX)).or_insert(own);
+            *known = own.min(*known);
         }
         oldest
     }

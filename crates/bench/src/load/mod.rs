@@ -11,6 +11,7 @@ mod points;
 mod record;
 mod regions;
 mod routes;
+mod timing;
 mod writers;
 
 use std::collections::BTreeMap;
@@ -25,10 +26,11 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 pub use analysts::{Asked, ask};
 pub use dashboards::{Dashboard, Glance, Sample, Watched};
-pub use epochs::{Epochs, Presence};
+pub use epochs::{Epochs, Oldest, Presence};
 pub use ledger::{Content, Entry, Ledger};
 pub use record::{Effort, Record, Writes};
 pub use regions::Census;
+pub use timing::{Growth, Phase, Timekeeper, Timing};
 pub use writers::{SAVE_WITHIN, fill, preload};
 
 use self::points::Points;

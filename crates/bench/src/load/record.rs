@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
 use super::points::Points;
-use super::{Asked, Load, SAVE_WITHIN, Watched};
+use super::{Asked, Load, Oldest, SAVE_WITHIN, Watched};
 use crate::clock::{Micros, SECOND};
 use crate::measure::Spread;
 
@@ -26,8 +26,8 @@ pub struct Record {
     /// For each second of the load.
     pub writes: Vec<Writes>,
     pub statement_acks: Spread,
-    /// For each epoch, when the oldest write that first shows in it was due.
-    pub oldest: BTreeMap<u64, Micros>,
+    /// For each epoch, the oldest write that first shows in it.
+    pub oldest: BTreeMap<u64, Oldest>,
     pub rows_saved: u64,
     pub rows_saved_in_time: u64,
     /// When the last rows were saved.
@@ -49,7 +49,7 @@ pub struct Effort {
     pub send_delays: Spread,
     pub longest_stall: Micros,
     /// As [`Record::oldest`], of this share's writes.
-    pub oldest: BTreeMap<u64, Micros>,
+    pub oldest: BTreeMap<u64, Oldest>,
 }
 
 /// The writes that were due in one second.
@@ -141,8 +141,8 @@ impl Record {
             own.send_delay = own.send_delay.max(theirs.send_delay);
         }
         self.statement_acks.merge(&other.statement_acks);
-        for (epoch, due) in other.oldest {
-            self.oldest.entry(epoch).and_modify(|own| *own = due.min(*own)).or_insert(due);
+        for (epoch, theirs) in other.oldest {
+            self.oldest.entry(epoch).and_modify(|own| *own = theirs.min(*own)).or_insert(theirs);
         }
         self.rows_saved += other.rows_saved;
         self.rows_saved_in_time += other.rows_saved_in_time;

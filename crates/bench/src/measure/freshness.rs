@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::clock::{Micros, SECOND};
-use crate::load::{Glance, Watched};
+use crate::load::{Glance, Oldest, Watched};
 
 /// How stale one dashboard was at one time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,22 +17,34 @@ pub struct Age {
     pub age: Micros,
 }
 
-/// For each epoch, when the oldest write that first shows in it or later was due.
-struct Missing(BTreeMap<u64, Micros>);
+/// Why one read was as stale as it was.
+#[derive(Default)]
+pub struct Cause {
+    /// Until the oldest missing write was sent, until it was saved, until the read began, and until
+    /// that ended.
+    pub parts: [Micros; 4],
+    pub is_statement: bool,
+}
+
+/// For each epoch, the oldest write that first shows in it or later.
+struct Missing(BTreeMap<u64, Oldest>);
 
 impl Missing {
-    fn new(mut oldest: BTreeMap<u64, Micros>) -> Self {
-        let mut later = Micros::MAX;
-        for due in oldest.values_mut().rev() {
-            later = later.min(*due);
-            *due = later;
+    fn new(mut oldest: BTreeMap<u64, Oldest>) -> Self {
+        let mut later = None;
+        for own in oldest.values_mut().rev() {
+            *own = later.unwrap_or(*own).min(*own);
+            later = Some(*own);
         }
         Self(oldest)
     }
 
+    fn from(&self, epoch: u64) -> Option<&Oldest> {
+        self.0.range(epoch.saturating_add(1)..).next().map(|(_, oldest)| oldest)
+    }
+
     fn age(&self, epoch: u64, at: Micros) -> Age {
-        let oldest = self.0.range(epoch.saturating_add(1)..).next();
-        Age { at, age: oldest.map_or(0, |(_, due)| (at - due).max(0)) }
+        Age { at, age: self.from(epoch).map_or(0, |oldest| (at - oldest.due).max(0)) }
     }
 
     /// One dashboard's ages, with its seconds counted from `first_tick` up to `until`.
@@ -57,7 +69,7 @@ impl Missing {
 
 /// Each view's dashboards' ages up to `until`, given the oldest write that first shows in each epoch.
 pub fn ages(
-    oldest: BTreeMap<u64, Micros>,
+    oldest: BTreeMap<u64, Oldest>,
     watched: &[Watched],
     until: Micros,
 ) -> BTreeMap<&str, Vec<Age>> {
@@ -66,6 +78,21 @@ pub fn ages(
         missing.ages(glances, *first_tick, until, ages.entry(view.as_str()).or_default());
     }
     ages
+}
+
+/// Of the reads that were answered.
+pub fn causes(oldest: &BTreeMap<u64, Oldest>, watched: &[Watched]) -> Vec<Cause> {
+    let missing = Missing::new(oldest.clone());
+    let cause = |&Glance { began, finished, epoch, .. }: &Glance| {
+        let Some(write) = missing.from(epoch?).filter(|write| write.due < finished) else {
+            return Some(Cause::default());
+        };
+        let [sent, saved, began] =
+            [write.sent, write.saved, began].map(|time| time.min(began).max(write.due));
+        let parts = [sent - write.due, saved - sent, began - saved, finished - began];
+        Some(Cause { parts, is_statement: write.is_statement })
+    };
+    watched.iter().flat_map(|one| &one.glances).filter_map(cause).collect()
 }
 
 #[cfg(test)]
@@ -118,6 +145,22 @@ mod tests {
         let writes = [(100, 0, 10), (200, 1, 21), (300, 0, 11), (2500, 0, 31)];
         let reads = [(900, Some(1)), (1900, Some(2)), (2100, Some(3)), (3100, Some(4))];
         assert_eq!(ages_ms(&writes, &reads, 4000), [700, 1700, 0, 0]);
+    }
+
+    #[test]
+    fn the_parts_of_freshness_end_where_the_read_begins() {
+        let oldest = [(2, Oldest { due: 100, sent: 110, saved: 150, is_statement: false })].into();
+        let of = |began, epoch| {
+            let glance =
+                Glance { began, finished: began + 7, epoch, readings: None, small_read: None };
+            let watched = Watched { view: String::new(), first_tick: 0, glances: vec![glance] };
+            Vec::from_iter(causes(&oldest, &[watched]).into_iter().map(|cause| cause.parts))
+        };
+        assert_eq!(of(400, Some(1)), [[10, 40, 250, 7]]);
+        assert_eq!(of(120, Some(1)), [[10, 10, 0, 7]]);
+        assert_eq!(of(95, Some(1)), [[0, 0, 0, 2]]);
+        assert_eq!(of(400, Some(2)), [[0; 4]]);
+        assert!(of(400, None).is_empty());
     }
 
     #[test]

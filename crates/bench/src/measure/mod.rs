@@ -1,6 +1,7 @@
 //! Turns the record of a load into figures and a verdict.
 
 mod backlog;
+mod breakdown;
 pub mod freshness;
 mod plot;
 mod recovery;

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::breakdown::Breakdown;
 use super::freshness::Age;
 use super::recovery::Recovery;
 use super::resources::{Across, Figures, Usage};
@@ -16,7 +17,7 @@ use crate::args::Settings;
 use crate::check::Checked;
 use crate::clock::{self, Micros, SECOND};
 use crate::fault::Dealt;
-use crate::load::{Asked, Failures, Load, Record};
+use crate::load::{Asked, Failures, Load, Oldest, Record, Timing};
 use crate::workload::{self, Query};
 
 /// The customer's limit, which holds for every dashboard at every moment, faults or not.
@@ -85,6 +86,7 @@ pub struct Report {
     per_share: Shares,
     /// The worst first.
     per_view: Vec<ViewFreshness>,
+    time: Breakdown,
     windows: Vec<Window>,
     series: Vec<Second>,
 }
@@ -115,6 +117,7 @@ pub struct Measured {
     pub record: Record,
     pub dealt: Option<Dealt>,
     pub usage: Usage,
+    pub timing: Timing,
     pub stored_bytes_per_row: Option<f64>,
     pub checked: Checked,
     pub check_s: f64,
@@ -126,8 +129,16 @@ fn ratio(part: usize, whole: usize) -> Option<f64> {
 
 impl Report {
     pub fn new(load: &Load, measured: Measured) -> Self {
-        let Measured { nodes, record, dealt, usage, stored_bytes_per_row, checked, check_s } =
-            measured;
+        let Measured {
+            nodes,
+            record,
+            dealt,
+            usage,
+            timing,
+            stored_bytes_per_row,
+            checked,
+            check_s,
+        } = measured;
         let Record { asked, statement_acks, rows_saved, .. } = &record;
         let rows_offered: u64 = record.writes.iter().map(|second| second.rows_due).sum();
         let acks: Spread = record.writes.iter().map(|second| &second.acks).sum();
@@ -205,6 +216,7 @@ impl Report {
             per_node: usage.figures(load.start..load.end),
             per_share: Shares::new(&record.efforts, &record.oldest, seconds),
             per_view,
+            time: Breakdown::new(&record, &timing),
             windows: Vec::new(),
             series: timeline::series(load, &record, &ages, &usage),
         };
@@ -292,7 +304,7 @@ fn away_from_faults<'a>(
 /// Unlike freshness, this needs no readers.
 fn commit_lags(load: &Load, record: &Record) -> Vec<Micros> {
     let epochs = &load.epochs.lock().records;
-    let lag = |(epoch, due)| Some(epochs.get(epoch)?.committed_at - due);
+    let lag = |(epoch, oldest): (_, &Oldest)| Some(epochs.get(epoch)?.committed_at - oldest.due);
     record.oldest.iter().filter_map(lag).collect()
 }
 
@@ -364,7 +376,7 @@ fn write_per_node(f: &mut fmt::Formatter<'_>, figures: &Figures) -> fmt::Result 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let pair = |p50, p99| format!("p50 {}, p99 {}", duration(p50), duration(p99));
-        f.write_str(&self.headline())?;
+        write!(f, "{}{}", self.time, self.headline())?;
         if let Some(ViewFreshness { name, p50_s, p99_s, max_s }) = &self.worst_view {
             writeln!(f, "worst view  {}, max {}: {name}", pair(*p50_s, *p99_s), duration(*max_s))?;
         }

@@ -23,12 +23,14 @@ const MAX_READS_PER_S: Micros = 200;
 const TRIES_AT_ENDS: usize = 3;
 
 /// Each figure's name, and the metric that it comes from. Counters give their rates.
-const FIGURES: [(&str, &str); 11] = [
+const FIGURES: [(&str, &str); 13] = [
     ("cpu_cores", "process_cpu_seconds_total"),
     ("memory_bytes", "process_resident_memory_bytes"),
     ("peak_memory_bytes", "process_peak_resident_memory_bytes"),
     ("sent_bytes_per_s", "tidemark_peer_sent_bytes_total"),
     ("received_bytes_per_s", "tidemark_peer_received_bytes_total"),
+    ("disk_read_bytes_per_s", "tidemark_disk_read_bytes_total"),
+    ("written_bytes_per_s", "tidemark_disk_written_bytes_total"),
     ("peer_connections", "tidemark_peer_connections"),
     ("client_connections", "tidemark_connections"),
     ("open_files", "process_open_fds"),
@@ -38,7 +40,7 @@ const FIGURES: [(&str, &str); 11] = [
 ];
 const CPU: usize = 0;
 const PEAK_MEMORY: usize = 2;
-const COORDINATES: usize = 10;
+const COORDINATES: usize = FIGURES.len() - 1;
 
 type Values = [Option<f64>; FIGURES.len()];
 

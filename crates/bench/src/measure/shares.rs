@@ -7,8 +7,8 @@ use std::fmt;
 use serde::Serialize;
 
 use super::report::duration;
-use crate::clock::{self, Micros};
-use crate::load::Effort;
+use crate::clock;
+use crate::load::{Effort, Oldest};
 
 /// A share that sent a write this late has changed the run's figures.
 const NOTABLE_S: f64 = 0.25;
@@ -34,7 +34,7 @@ pub struct Shares(Vec<Figures>);
 
 impl Shares {
     /// `oldest` has each epoch's oldest write of all shares.
-    pub fn new(efforts: &[Effort], oldest: &BTreeMap<u64, Micros>, seconds: f64) -> Self {
+    pub fn new(efforts: &[Effort], oldest: &BTreeMap<u64, Oldest>, seconds: f64) -> Self {
         let figures = |(share, effort): (usize, &Effort)| Figures {
             share,
             cores: effort.cpu_s / seconds,
@@ -42,7 +42,7 @@ impl Shares {
             send_delay_max_s: effort.send_delays.percentile(100),
             queued_p99_s: effort.queued.percentile(99),
             stall_max_s: clock::seconds(effort.longest_stall),
-            oldest_in_epochs: effort.oldest.iter().filter(|(e, due)| oldest[e] == **due).count(),
+            oldest_in_epochs: effort.oldest.iter().filter(|(e, own)| oldest[e] == **own).count(),
         };
         Self((1..).zip(efforts).map(figures).collect())
     }

@@ -37,7 +37,8 @@ impl Worker {
         let resting = RESTING.lock().pop();
         resting.or_else(|| {
             let worker = Arc::<Self>::default();
-            let (own, thread) = (Arc::clone(&worker), std::thread::Builder::new());
+            let (own, thread) =
+                (Arc::clone(&worker), std::thread::Builder::new().name("views".into()));
             thread.stack_size(env::STACK_BYTES).spawn(move || own.serve()).ok().map(|_| worker)
         })
     }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { after, test } from "node:test";
-import { browser, cluster, createTopic, lockedNode, otherSite } from "./nodes.js";
+import { browser, cluster, createTopic, lockedNode, otherSite, starve } from "./nodes.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -70,9 +70,9 @@ async function run(page, sql) {
  * @param {Page} page
  * @param {string} sql
  */
-async function post(page, sql) {
-  const headers = { authorization: `Basic ${btoa(`tidemark:${password}`)}` };
-  return (await page.request.post(`${url}/sql`, { data: { sql }, headers })).json();
+async function post(page, sql, address = url, login = password) {
+  const headers = { authorization: `Basic ${btoa(`tidemark:${login}`)}` };
+  return (await page.request.post(`${address}/sql`, { data: { sql }, headers })).json();
 }
 
 /**
@@ -708,6 +708,41 @@ test("the next role sees nothing of the last one's work", async (context) => {
   assert.equal(await page.getByText("private").count(), 0);
   await page.getByRole("button", { name: "Log out" }).click();
   await page.getByLabel("Password").waitFor();
+});
+
+test("the page of time names a slowed node, and what it waits for", async (context) => {
+  const own = await cluster();
+  context.after(own.stop);
+  const page = await open(context, `${own.url}/#/time`, own.password);
+  /** @param {string} sql */
+  const send = (sql) => post(page, sql, own.url, own.password);
+  await send("CREATE TABLE reads (meter int, kwh float8)");
+  await send(
+    `CREATE MATERIALIZED VIEW ${ODD_NAME} AS SELECT meter, sum(kwh) FROM reads GROUP BY 1`,
+  );
+  let isWriting = true;
+  const writing = (async () => {
+    const sql = "INSERT INTO reads SELECT n, 1 FROM generate_series(1, 5000) n; FLUSH";
+    while (isWriting) await send(sql);
+  })();
+  const slow = own.nodes[2] ?? assert.fail();
+  let relieve = () => {};
+  try {
+    const owners = card(page, "Phases of an epoch").getByRole("row", { name: /^compute / });
+    await owners.getByRole("cell", { name: "3", exact: true }).waitFor();
+    await card(page, "Costliest operators").getByRole("link", { name: ODD }).first().waitFor();
+    await card(page, "Nodes")
+      .locator('.bar [title^="views: "]')
+      .first()
+      .waitFor({ state: "attached" });
+    relieve = starve(slow.pid);
+    const named = page.locator(".figures .card", { hasText: `Slowest nodenode ${slow.id}` });
+    await named.getByText("Wait for a core").waitFor();
+  } finally {
+    relieve();
+    isWriting = false;
+    await writing;
+  }
 });
 
 test("one node that is down stands out among 600", async (context) => {

@@ -1,9 +1,9 @@
 // Real nodes and a real browser, for the tests. TIDEMARK and CHROMIUM can name the programs.
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { connect } from "node:net";
 import { tmpdir } from "node:os";
@@ -67,6 +67,22 @@ export async function cluster() {
   const { nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
   const password = readFileSync(join(dir, "password"), "utf8").trim();
   return { nodes, url: nodes[0]?.http ?? "", password, stop };
+}
+
+/**
+ * Has a process share one core with two others that never rest, and that come first.
+ * @param {number} pid
+ * @returns What ends those two.
+ */
+export function starve(pid) {
+  const core = readFileSync(`/proc/${pid}/status`, "utf8").match(/_list:\s*(\d+)/)?.[1] ?? "0";
+  const rivals = [1, 2].map(() =>
+    spawn("taskset", ["-c", core, "sh", "-c", "while :; do :; done"]),
+  );
+  // Threads come and go meanwhile, and new ones take after those that start them.
+  spawnSync("taskset", ["-a", "-p", "-c", core, String(pid)]);
+  spawnSync("renice", ["-n", "10", "-p", ...readdirSync(`/proc/${pid}/task`)]);
+  return () => rivals.map((rival) => rival.kill());
 }
 
 /**

@@ -34,6 +34,7 @@ const FILES: &[(&str, &str)] = files![
     "queries.js",
     "session.js",
     "table.js",
+    "time.js",
     "view.js",
     "views.js"
 ];

@@ -322,8 +322,9 @@ impl Connection {
                 let names: Vec<_> = names.iter().map(|name| catalog.resolve(name)).collect();
                 Box::pin(self.truncate(&names, *forgets_expired, is_last)).await
             }
-            Statement::ExplainView(name) => {
-                Box::pin(self.explain_view(&self.resolve(name).await?)).await.map(Reply::Rows)
+            Statement::ExplainView(name, analyzes) => {
+                let name = self.resolve(name).await?;
+                Box::pin(self.explain_view(&name, *analyzes)).await.map(Reply::Rows)
             }
             Statement::ShowCreate(name) => Box::pin(self.show_create(name)).await.map(Reply::Rows),
             Statement::CreateTableAs(table) => Box::pin(self.create_table_as(table)).await,

@@ -229,7 +229,7 @@ impl Connection {
             (Statement::Planned(..), Some(bound)) => {
                 Some(bound.plan.result_columns().to_vec()).filter(|it| !it.is_empty())
             }
-            (Statement::ExplainView(_), _) => Some(vec![super::views::plan_column()]),
+            (Statement::ExplainView(..), _) => Some(vec![super::views::plan_column()]),
             (Statement::ShowCreate(_), _) => Some(vec![super::views::definition_column()]),
             (Statement::Show(name), _) => Some(show::columns(name)),
             _ => None,

@@ -223,13 +223,19 @@ impl Connection {
         Ok(counts)
     }
 
-    pub(super) async fn explain_view(&self, name: &str) -> Result<Output> {
+    pub(super) async fn explain_view(&self, name: &str, analyzes: bool) -> Result<Output> {
         let view = self.catalog().await?.find_even_pending(name)?.clone();
         if is_provisional(view.id) {
             return Err(Error::unsupported("explaining a view in the block that creates it"));
         }
         self.authorize(|rights| rights.check(&view, Privilege::Select)).await?;
-        let text = self.shared.node.explain_view(name).await?;
+        let text = if analyzes {
+            // The counts are of rows that the view's readers need not be allowed to see.
+            self.authorize(|rights| rights.check_administrator("analyze a view")).await?;
+            self.shared.node.analyze_view(name).await?
+        } else {
+            self.shared.node.explain_view(name).await?
+        };
         Ok(texts(plan_column(), text.lines().collect(), "EXPLAIN"))
     }
 

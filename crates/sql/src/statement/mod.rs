@@ -90,7 +90,8 @@ pub enum Statement {
         view: String,
         query: Box<ast::Statement>,
     },
-    ExplainView(String),
+    /// With ANALYZE or not.
+    ExplainView(String, bool),
     ShowCreate(String),
     CreateTableAs(TableAs),
     DropSchemas {
@@ -191,7 +192,7 @@ impl Statement {
             }
             CopyFrom { .. } | Truncate { .. } | CreateTableAs(_) | Erase { .. } => Effect::Writes,
             Define(_) | DropSchemas { .. } => Effect::Defines,
-            Planned(..) | CopyTo { .. } | ExplainView(_) | ShowCreate(_) => Effect::Nothing,
+            Planned(..) | CopyTo { .. } | ExplainView(..) | ShowCreate(_) => Effect::Nothing,
             Declare { .. } | Fetch { .. } | Close(_) => Effect::Nothing,
             Begin(_) | SetTransaction(_) | Commit | Rollback => Effect::Nothing,
             Savepoint(_) | Release(_) | RollbackTo(_) => Effect::Nothing,
@@ -382,8 +383,10 @@ fn statement(lexer: &mut Lexer) -> Result<Statement> {
     if lexer.words("truncate") {
         return define::truncate(lexer);
     }
-    if lexer.words("explain materialized view") {
-        return relation_name(lexer).map(Statement::ExplainView);
+    let analyzes = lexer.words("explain analyze materialized view")
+        || lexer.words("explain analyse materialized view");
+    if analyzes || lexer.words("explain materialized view") {
+        return relation_name(lexer).map(|name| Statement::ExplainView(name, analyzes));
     }
     if lexer.words("flush") {
         return Ok(Statement::Flush);
