@@ -149,6 +149,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [build-time](build-time.md) | From an edit to a test in seconds, one DataFusion, and CI side by side |
 | [manual](manual.md) | What the manual holds, and why it is still long |
 | [measuring](measuring.md) | A benchmark that cannot flatter the engine |
+| [meters-benchmark](meters-benchmark.md) | A workload with millions of keys, a checksum of views too large to read, and whose fault a late write is |
+| [timing](timing.md) | Showing where the time goes in an ordinary build, and naming the slow node |
 | [baseline](baseline.md) | The first valid run, which later versions are measured against |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost in freshness, CPU, disk and TPC-H |
 | [clickhouse](clickhouse.md) | Making the rival as cheap as we could |
