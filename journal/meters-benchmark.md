@@ -4,7 +4,7 @@
 
 Halvard's workload has 48,000 keys that all report in every second. Their state fits in the processor's caches, and an epoch combines
 dozens of rows for each. A utility has millions of keys, and an epoch brings one row for a few of them. Scripts outside the project showed what that hid: 0.4.0 took
-1.1 µs a row in `dense`, on each of three nodes, and 9 to 25 µs on one node for scattered meters. Those scripts had no dashboards and no freshness, checked with DuckDB in memory, and ran on one machine.
+3.3 µs a row on three nodes in `dense`, and 9 to 25 µs on one node for scattered meters. Those scripts had no dashboards and no freshness, checked with DuckDB in memory, and ran on one machine.
 
 A run at 30 million rows a second had also failed without saying whose fault that was. One load machine had the oldest missing write in 83 of 109 epochs,
 and the busiest producer needed 775,000 rows a second through one connection.
@@ -59,5 +59,4 @@ The report's first table says how often that is the cause. `--no-changes` shows 
 
 - No run has had over a million meters, or more than two shares of them.
 - A read of one busy meter, a new or removed meter, a repeated reading and a retention are not in the workload.
-- Only two answers to each point read's query are checked.
 - The first share holds a tally for each feeder and quarter of an hour. That is 200,000 for each wave of 100 million meters.

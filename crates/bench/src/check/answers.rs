@@ -14,6 +14,8 @@ use crate::workload::{Purpose, Workload, random};
 /// How many answers to each query are checked, and how many are tried to find them.
 const ANSWERS_PER_QUERY: usize = 2;
 const TRIES_PER_QUERY: usize = 8;
+/// A point read's check makes only one producer's rows again, so there can be so many times as many.
+const POINT_FACTOR: usize = 10;
 
 /// Asks each query once more, untimed, so that even a short run checks them all.
 pub async fn closing_round(load: &Load) -> Vec<Asked> {
@@ -40,11 +42,12 @@ pub async fn closing_round(load: &Load) -> Vec<Asked> {
 /// Checks the first share's choice of `asked`, the last first, and counts them.
 pub async fn sample(load: &Arc<Load>, asked: &[Asked]) -> anyhow::Result<usize> {
     let (team, mut total) = (&load.bench.team, 0);
-    for query in 0..load.bench.workload.queries().len() {
+    for (query, traits) in load.bench.workload.queries().iter().enumerate() {
+        let factor = if traits.weight == 0 { POINT_FACTOR } else { 1 };
         let answered = asked.iter().rev().filter(|a| a.question.query == query && a.answer.is_ok());
-        let (mut candidates, mut checked) = (answered.take(TRIES_PER_QUERY), 0);
+        let (mut candidates, mut checked) = (answered.take(TRIES_PER_QUERY * factor), 0);
         loop {
-            let next = candidates.next().filter(|_| checked < ANSWERS_PER_QUERY).cloned();
+            let next = candidates.next().filter(|_| checked < ANSWERS_PER_QUERY * factor).cloned();
             let Some(asked) = team.announce(async { Ok(next) }).await? else { break };
             checked += usize::from(check(load, asked).await?);
         }
