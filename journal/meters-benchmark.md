@@ -50,13 +50,14 @@ These are of 0.4.0, in single runs on six cores of a machine that was overloaded
 | `meters`, 200,000 | 3 | 50,000 | 25 | 0.16 s | 1.36 s | 1.39 s | 50 | 1.9 |
 | `dense`, 480,000 substations, with corrections | 3 | 50,000 | 12 | 2.3 s | 6.4 s | 6.5 s | 48 | 3.0 |
 
-Checking the first run's 7 million view rows took 4.5 s.
+Checking the first run's 7 million view rows took 4.5 s. A run over Flight, in which the coordinator was killed, was right too.
+Without a cluster, 30 million rows of 100 million meters took 0.13 µs each to make and encode, and 0.93 µs to model, in 530 MB. That was a development build.
 
 **The stalest reads often lack only a correction.** In the second run the worst freshness was 1.48 s and the statements' p99 1.54 s, with epochs of 0.07 s. A correction scans before it is saved, and counts from when it was due.
 The report's first table says how often that is the cause. `--no-changes` shows the readings alone.
 
 ## Not done
 
-- No run has had over a million meters, or more than two shares of them.
+- No cluster has been sent over a million meters by it, or by more than two shares.
 - A read of one busy meter, a new or removed meter, a repeated reading and a retention are not in the workload.
 - The first share holds a tally for each feeder and quarter of an hour. That is 200,000 for each wave of 100 million meters.
