@@ -26,7 +26,7 @@ struct Audited {
     definitions: BTreeMap<u32, Definition>,
     /// For each of the views that it reads, what that one showed last of each time.
     given: BTreeMap<Name, Shown>,
-    /// The time of an epoch before its statement.
+    /// The time of the last epoch before its statement.
     defined_after: String,
     /// It takes no row that had expired as it began. These agree with all that it has shown.
     starts: Vec<Start>,
@@ -46,16 +46,15 @@ pub struct Audit {
     is_open: bool,
     /// The last that has been read.
     epoch: u64,
-    /// That one's time.
-    time: Option<String>,
     /// What it has met.
     pub sights: Vec<&'static str>,
 }
 
 impl Audit {
     /// Takes note of a definition that is about to be tried.
-    pub fn expect(&mut self, definition: &Definition) {
-        let defined_after = self.time.clone().unwrap_or("2000-01-01".into());
+    pub async fn expect(&mut self, client: &Client, definition: &Definition) {
+        let now = ask(client, "SELECT now() FROM (SELECT count(*) FROM k) one").await;
+        let defined_after = now.unwrap().remove(0);
         let new = Audited { defined_after, ..Audited::default() };
         let view = self.views.entry(definition.birth).or_insert(new);
         view.definitions.insert(definition.number, definition.clone());
@@ -83,8 +82,6 @@ impl Audit {
             }
             self.is_open = true;
             self.read_views(client).await;
-            self.time =
-                ask(client, "SELECT now() FROM (SELECT count(*) FROM k) one").await.unwrap().pop();
         }
         ask(client, "RESET read_epoch; RESET read_held").await.unwrap();
     }

@@ -273,7 +273,7 @@ impl Life {
             for &name in names {
                 let (number, existing) = (self.next_number(), views.keys().copied().collect_vec());
                 if let Some(view) = Definition::any(&mut self.random, name, number, &existing) {
-                    self.audit.expect(&view);
+                    self.audit.expect(&self.client, &view).await;
                     statements.push(view.statement(false));
                     views.insert(name, view);
                 }
@@ -304,7 +304,7 @@ impl Life {
         if forgets && retention_ms(name).is_none() {
             view.birth = number;
         }
-        self.audit.expect(&view);
+        self.audit.expect(&self.client, &view).await;
         if !self.define(&view.statement(true)).await {
             return "replace: refused";
         }
