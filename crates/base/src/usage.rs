@@ -189,11 +189,13 @@ impl Usage {
                 ended.retain(|known| *known != id);
             }
         }
-        let mut usage = {
-            let mut books = BOOKS.lock();
-            books.threads.retain(|id, _| !ended.contains(id));
-            books.usage.clone()
-        };
+        BOOKS.lock().threads.retain(|id, _| !ended.contains(id));
+        Self::charged()
+    }
+
+    /// Reads nothing, and so lacks some of what threads have used since the last [`Self::now`].
+    pub fn charged() -> Self {
+        let mut usage = BOOKS.lock().usage.clone();
         let Waits { stalled, reading, stolen, .. } = waits::totals();
         let uncounted =
             [(Wait::Stall, stalled), (Wait::SlowRead, reading), (Wait::Hypervisor, stolen)];

@@ -133,6 +133,9 @@ export function viewPage(signal, name) {
   const sampleCost = sampler(cost);
   const [live, rows, query] = [h("div"), h("div"), h("pre")];
   const [flow, error] = [h("div", { class: "lineage" }), h("p", { class: "error", hidden: true })];
+  const plan = h("pre");
+  const operators = card("Operators, and what each has cost", null, plan);
+  operators.hidden = true;
   const details = h(
     "div",
     { class: "stack" },
@@ -140,6 +143,7 @@ export function viewPage(signal, name) {
     h("div", { class: "halves" }, live, card("CPU for an epoch", null, cost.element)),
     card("Lineage", null, flow),
     h("div", { class: "halves" }, card("Query", null, query), card("Some rows", null, rows)),
+    operators,
   );
   let liveColumns = "";
   let charting = new AbortController();
@@ -196,6 +200,14 @@ export function viewPage(signal, name) {
     if (query.textContent !== text) fill(query, text);
   };
   poll(signal, describe, 10_000);
+  // It is refused to all but administrators, and while the view has no plan.
+  const analyze = async () => {
+    const sql = `EXPLAIN ANALYZE MATERIALIZED VIEW ${await relation(name, signal)}`;
+    const lines = await result(sql, signal).catch(() => undefined);
+    operators.hidden = !lines;
+    fill(plan, lines?.rows.join("\n") ?? null);
+  };
+  poll(signal, analyze, 10_000);
 
   return [h("h1", {}, h("a", { href: "#/views" }, "Views"), " / ", name), error, details];
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
+use tidemark_base::usage::Usage;
 use tidemark_node::{Files, Node, Traffic};
 
 use crate::Shared;
@@ -57,6 +58,7 @@ pub fn render(shared: &Arc<Shared>) -> String {
     page.put_epoch(&shared.sessions.node);
     page.put_kafka(shared.sessions.connectors.totals());
     page.put_resources(shared);
+    page.put_usage();
     shared.metrics.freshness.render(&mut page.0).expect("a string grows");
     page.0
 }
@@ -227,6 +229,31 @@ impl Page {
             ("tidemark_failed_sources", "Sources that fail here", totals.failed_sources as u64),
         ] {
             self.put(name, help, value as f64);
+        }
+    }
+
+    fn put_usage(&mut self) {
+        let Usage { cpu, waits } = Usage::charged();
+        let cpu = cpu.iter().map(|(work, cpu)| (work.name(), cpu.as_secs_f64()));
+        self.put_counters("tidemark_cpu_seconds_total", "CPU time by kind of work", "work", cpu);
+        let times = waits.iter().map(|(wait, it)| (wait.name(), it.total.as_secs_f64()));
+        self.put_counters("tidemark_wait_seconds_total", "Time spent waiting", "cause", times);
+        let counted = waits.iter().filter(|(_, it)| it.times > 0);
+        let counts = counted.map(|(wait, it)| (wait.name(), it.times as f64));
+        self.put_counters("tidemark_waits_total", "How many waits that was", "cause", counts);
+    }
+
+    /// One counter for each value of a label.
+    fn put_counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl Iterator<Item = (&'static str, f64)>,
+    ) {
+        self.0 += &format!("# HELP {name} {help}.\n# TYPE {name} counter\n");
+        for (kind, value) in values {
+            self.0 += &format!("{name}{{{label}=\"{}\"}} {value}\n", kind.replace(' ', "_"));
         }
     }
 

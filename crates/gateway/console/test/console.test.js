@@ -738,6 +738,9 @@ test("the page of time names a slowed node, and what it waits for", async (conte
     relieve = starve(slow.pid);
     const named = page.locator(".figures .card", { hasText: `Slowest nodenode ${slow.id}` });
     await named.getByText("Wait for a core").waitFor();
+    relieve();
+    await card(page, "Costliest operators").getByRole("link", { name: ODD }).first().click();
+    await page.getByText(/merge: [\d.]+ ms of CPU/).waitFor();
   } finally {
     relieve();
     isWriting = false;

@@ -44,6 +44,8 @@ async fn every_node_says_where_its_time_goes_unless_it_is_frozen() {
     let all = async || (ask(waits).await == ["core 3", "log sync 3", "network 3"]).then_some(());
     eventually("every node has timed a round trip", all).await;
 
+    assert!(cluster.metric(r#"tidemark_cpu_seconds_total{work="view_state"}"#).await > 0.0);
+
     // An attempt that failed has counted its rows too.
     let stored = "SELECT name, entries_written >= 2 FROM system.view_operators
         WHERE step = 'store' AND bytes_written > 0 ORDER BY 1";
