@@ -14,4 +14,5 @@
 
 **Test.** `an_alias_asof_from_before_it_was_a_keyword_keeps_its_meaning` (views), which was not run without the fix. `scripts/bugs/mended/refill_rereads_an_old_views_sql.py` was seen to fail without it, and needs a build of 0.2.0.
 
-**Open.** [A script](../../scripts/bugs/open/refill_rereads_an_old_view_with_a_window.py) shows it for a view with a window.
+**In format 6.** The word is also quoted if the stored graph has fewer window calls than the query would need now, since each true `ASOF JOIN` brings one. A view that has already been refilled has the very graph and definition of a true join that 0.3.0 erased from, so no program can tell them apart.
+Both are fenced if the query makes sense either way, and are not filled again, which would only lift the fence. The same test has these cases. [The script](../../scripts/bugs/mended/refill_rereads_an_old_view_with_a_window.py) was not run, for want of a build of 0.2.0.

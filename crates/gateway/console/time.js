@@ -18,6 +18,7 @@ const SPANS = { "Last 100 epochs": 100, "Last 1,000 epochs": 1000 };
 const MEANINGS = {
   epoch: "The whole epoch",
   begin: "The first record",
+  ahead: "Read early, during the last epoch",
   source: "A node sends its new rows",
   gather: "A reader gets the new rows",
   combine: "It combines them",

@@ -12,7 +12,9 @@ use crate::Rules;
 use crate::cohort::shares_a_choice;
 use crate::cohort::ties::order_shown_by;
 use crate::draft::{Draft, Node, Spec};
-use crate::expr::{any, as_column, col, columns_of, is_strict, is_time_bucket, returns};
+use crate::expr::{
+    any, as_column, col, columns_of, is_strict, is_time_bucket, never_fails, returns,
+};
 use crate::guards::plan_has;
 use crate::normal::{bind, normal_form};
 use crate::tree::{Ids, JoinKind, Op, Tree};
@@ -54,6 +56,26 @@ pub fn recall_rewritten(
     }
     // A view that cannot be planned again has been judged for that by an earlier review.
     nodes.iter().any(picks).then(|| wrong_choice(catalog, view).ok()).flatten().flatten()
+}
+
+/// A field of an infinite time is NULL in a rollup's keys, and the failure goes with the group's totals.
+/// So it is lost where a condition on that key leaves the group out.
+pub fn recall_unseen_infinity(
+    _: &Catalog,
+    view: &Relation,
+    _: &Cohort,
+    draft: &Draft,
+) -> Option<&'static str> {
+    let loses_failure = |vertex| {
+        let Node::Rollup(rollup) = draft.node(VertexId(vertex)) else { return false };
+        let Node::Aggregate(facts) = draft.node(rollup.facts) else { return false };
+        let types = &draft.facts(facts.input).types;
+        let tested = columns_of(rollup.calls.iter().flat_map(|call| &call.filter));
+        let mut keys = tested.into_iter().filter_map(|at| facts.keys.get(at));
+        keys.any(|key| never_fails(key, types, true) && !never_fails(key, types, false))
+    };
+    let is_at_risk = draft.behind(view.id).into_iter().any(loses_failure);
+    is_at_risk.then_some("have left out rows with an infinite time, on which its query fails")
 }
 
 fn expansions(plan: &LogicalPlan) -> usize {

@@ -81,8 +81,19 @@ fn an_alias_asof_from_before_it_was_a_keyword_keeps_its_meaning() {
         "SELECT count(*) FROM s ASOF JOIN p ON t = id AND at >= lo",
         "SELECT count(*) FROM s ASOF LEFT JOIN p ON at >= id",
         "SELECT at FROM s ASOF LEFT JOIN p ON t = id AND at >= lo",
+        "SELECT sum(at) OVER (ORDER BY at) FROM s ASOF JOIN p ON at >= lo",
+        "SELECT count(*) FROM s named ASOF JOIN p ON at >= lo",
+        "SELECT lead(lo) OVER (ORDER BY lo) FROM s ASOF JOIN p ON at >= lo",
     ];
-    let aliases = [(now, then, true, now), (now, then, false, then)];
+    let windowed = [
+        "SELECT sum(at) OVER (ORDER BY at) FROM p \"asof\" JOIN s ON at <= lo",
+        "SELECT sum(at) OVER (ORDER BY at) FROM p asof JOIN s ON at <= lo",
+    ];
+    let aliases = [
+        (now, then, true, now),
+        (now, then, false, then),
+        (windowed[0], windowed[1], true, windowed[0]),
+    ];
     // An erasure by 0.3.0 makes any view look like an earlier release's.
     let cases = aliases.into_iter().chain(true_joins.map(|it| (it, it, true, it)));
     for (planned, then, is_earlier, expected) in cases {
@@ -96,6 +107,9 @@ fn an_alias_asof_from_before_it_was_a_keyword_keeps_its_meaning() {
         view.source_versions.retain(|_, _| !is_earlier);
         catalog.record(&Planner::default().report(&catalog).unwrap().unwrap());
         assert_eq!(catalog.find("v").unwrap().query(), Some(expected));
+        // A backfill of a view with that alias gives the same graph as a true join has.
+        let is_ambiguous = planned.contains(" s ASOF ");
+        assert_eq!(catalog.fenced().count(), usize::from(is_ambiguous), "{then}");
     }
 }
 

@@ -1,8 +1,12 @@
 //! A row that a view's query discards cannot fail the view, however early the view computes with it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
+use tidemark_base::release;
+use tidemark_catalog::{Change, Relation};
+use tidemark_sql::Zone;
 
 use crate::halvard::time;
 use crate::schema;
@@ -198,4 +202,52 @@ fn an_infinite_time_fails_a_view_only_while_a_joined_row_needs_its_field() {
         world.delete("d", |row| row[0] == ScalarValue::from(7));
         assert_eq!(after_epoch(&mut world), "1, 1", "{query}");
     }
+}
+
+/// What a view of this format gives once a row has an infinite time, and whether the upgrade from
+/// format 5 would have fenced it.
+fn with_infinity(query: &str, format: u8) -> (String, bool) {
+    let mut world = world();
+    let engine = &mut world.engine;
+    let view = engine.planner.define(&engine.catalog, "v", query, Zone::UTC).unwrap();
+    let view = Relation { reviewed_in: format, ..view };
+    let create = || engine.catalog.with(Change::Create(view), |_| false);
+    engine.catalog = release::applying(format, create).unwrap();
+    let id = engine.id("v");
+    let mut fences_after = |review| {
+        Arc::make_mut(engine.catalog.relations.get_mut(&id).unwrap()).reviewed_in = review;
+        engine.planner.report(&engine.catalog).unwrap().unwrap().fences.len()
+    };
+    let (is_fenced, again) = (fences_after(5) > 0, fences_after(6));
+    assert_eq!(again, 0, "{query}");
+    after_epoch(&mut world);
+    world.insert("f", vec![vec![time(i64::MAX), 1.into(), 1.into(), 1.into(), 1.0.into()]]);
+    (after_epoch(&mut world), is_fenced)
+}
+
+#[test]
+fn a_view_of_format_4_is_recalled_just_if_it_overlooks_an_infinite_time() {
+    let queries = [
+        "count(*) FROM f JOIN d ON d.k = f.k AND $ >= d.k",
+        "count(*) FILTER (WHERE $ >= d.k) FROM f JOIN d USING (k)",
+        "count(*) FILTER (WHERE $ >= 3) FROM f JOIN d USING (k)",
+        "count(*) FROM f JOIN d ON d.k = $",
+        "count(*) FROM f JOIN d USING (k) WHERE $ >= 3",
+        "count(*) FROM f JOIN d USING (k) GROUP BY $",
+        "count(*) FROM f JOIN d USING (k) GROUP BY $ + d.k",
+        "count(*) FROM f LEFT JOIN d ON d.k = f.k AND $ >= d.k",
+        "count(*) FROM d LEFT JOIN f ON d.k = f.k AND $ >= d.k",
+        "count(*) FROM f JOIN d ON d.k = f.k AND $ >= d.k JOIN e ON e.k = f.j",
+        "count(*) FROM f WHERE EXISTS (SELECT FROM d WHERE d.k = f.k AND $ >= d.k)",
+        "max(x) FROM f JOIN d ON d.k = f.k AND $ >= d.k",
+        "x FROM f JOIN d ON d.k = f.k AND $ >= d.k",
+        "count(*) FROM f JOIN d ON d.k = f.k AND date_trunc('year', ts) >= to_timestamp(d.k)",
+    ];
+    let is_recalled = |query: &&&str| {
+        let query = format!("SELECT {}", query.replace('$', "extract(year FROM ts)"));
+        let [(old, is_fenced), (new, is_new_fenced)] = [4, 5].map(|it| with_infinity(&query, it));
+        assert_eq!((is_fenced, is_new_fenced), (old != new, false), "{query}");
+        is_fenced
+    };
+    assert_eq!(queries.iter().filter(is_recalled).count(), 2);
 }

@@ -6,9 +6,6 @@ and gets the same rows again.
 Right: the view has its three rows, as before.
 Control: the alias is `cutoff`.
 Needs BINARY_0_2.
-
-Known issue (Wrong answers): A view of 0.2.0 with the alias `asof` [changes its meaning] at a
-backfill by 0.3.0, or at any if it has a window function. Replace it with `AS asof`.
 """
 
 import os

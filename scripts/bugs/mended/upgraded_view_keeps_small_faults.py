@@ -5,9 +5,6 @@ Trigger: 0.3.0 makes a view that joins on the year of a stream's time, which is 
 Right: each view has its query's rows or error, or is fenced or outdated.
 Control: this release makes the views.
 Needs BINARY_0_3.
-
-Known issue (Wrong answers): A view of 0.3.0 that joins on the year of an infinite time [gives rows
-where its query fails].
 """
 
 import os
