@@ -137,7 +137,6 @@ fn take_batch(queue: &mut Vec<Queued>) -> Vec<Queued> {
 #[cfg(test)]
 mod tests {
     use tidemark_base::RegionId;
-    use tidemark_base::usage::Wait;
 
     use super::*;
     use crate::wire::{Mark, new_entry};
