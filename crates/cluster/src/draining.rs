@@ -32,6 +32,8 @@ requests! {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Draining {
     pub is_for_good: bool,
+    /// It is handing its votes on too.
+    pub is_stopping: bool,
     pub rests: u32,
 }
 

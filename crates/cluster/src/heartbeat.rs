@@ -156,6 +156,8 @@ pub(crate) struct Report {
     pub refuses_writes: bool,
     #[serde(default, with = "tidemark_base::release::Added::<6>")]
     pub strain: Strain,
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub is_stopping: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -192,6 +194,9 @@ pub struct News {
     /// They are drained, or sick for their links or cores. Other nodes' queries go without them if they can.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub shunned: BTreeSet<NodeId>,
+    /// They are about to stop, or have stopped in that way. Witnesses take their votes.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub stopping: BTreeSet<NodeId>,
 }
 
 /// What a coordinator has learned from its epochs, and its successor starts with.
@@ -448,6 +453,7 @@ impl Cluster {
             lost: self.lost_peers(),
             refuses_writes: self.refuses_writes(),
             strain,
+            is_stopping: draining.is_stopping,
         };
         let search = Search { patience, is_stubborn: true, trace: None };
         let asked = Instant::now();
@@ -535,7 +541,7 @@ impl Cluster {
             }
             if let Some(topology) = &targeted {
                 self.retarget_strays(topology);
-                witnesses.revise(self.id(), &self.host, topology, &news.down);
+                witnesses.revise(self.id(), &self.host, topology, &news);
                 self.stop_if_succeeded(topology);
             }
             if current.is_none_or(|(current, _)| current.record.epoch < news.epoch)

@@ -273,6 +273,7 @@ impl Cluster {
                 slow_disks: roster.slow_disks.clone(),
                 resting: roster.resting.union(&roster.strained).copied().collect(),
                 shunned: roster.shunned.clone(),
+                stopping: roster.stopping.clone(),
                 horizon,
                 lineage,
                 predecessors: match (NodeId(1)..from).contains(&state.recovering.newest_node) {

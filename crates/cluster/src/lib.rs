@@ -28,6 +28,7 @@ mod rounds;
 mod routing;
 mod slow;
 mod upgrade;
+mod votes;
 mod witnesses;
 
 use std::collections::BTreeMap;
@@ -54,6 +55,7 @@ pub use routing::Unanswered;
 pub use slow::{Slow, Step, Subject, Trace};
 pub use tidemark_replication::Strain;
 pub use upgrade::Upgrade;
+pub use votes::{Vouched, vouch};
 
 use crate::joining::Identity;
 use crate::replicas::Replicas;
@@ -91,6 +93,10 @@ pub struct Config {
     pub uploads: Budget,
     /// A cluster of more nodes than this forms squads. See [`DIRECT_NODES`].
     pub direct_nodes: usize,
+    /// A planned stop hands votes on, and an operator may [`vouch`] for disks. Groups then go on through
+    /// a restart beside a node that is away. It is off until it has had an independent test, since it
+    /// changes who votes: see `journal/restarts.md`.
+    pub has_new_voting: bool,
 }
 
 pub struct Cluster {
@@ -101,6 +107,7 @@ pub struct Cluster {
     shelf: Shelf,
     seeds: Vec<String>,
     direct_nodes: usize,
+    has_new_voting: bool,
     /// Locked while a topology is fetched, so that a relay fetches it once.
     fetching_topology: tokio::sync::Mutex<()>,
     known: watch::Sender<Known>,
@@ -186,6 +193,7 @@ impl Cluster {
             shelf,
             seeds,
             direct_nodes: config.direct_nodes,
+            has_new_voting: config.has_new_voting,
             fetching_topology: Default::default(),
         });
         if is_founder {
@@ -199,6 +207,7 @@ impl Cluster {
         cluster.serve_admission();
         cluster.serve_reports();
         cluster.serve_draining();
+        cluster.serve_vouching();
         cluster.serve_newcomers();
         cluster.serve_growth();
         cluster.serve_slow();

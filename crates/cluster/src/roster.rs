@@ -142,6 +142,7 @@ pub(crate) struct Roster {
     pub slow_disks: BTreeSet<NodeId>,
     pub resting: BTreeSet<NodeId>,
     pub shunned: BTreeSet<NodeId>,
+    pub stopping: BTreeSet<NodeId>,
     /// Those that were far more strained than most, and the median strain, as of the last digest.
     pub strained: BTreeSet<NodeId>,
     usual_strain: u8,
@@ -173,6 +174,7 @@ impl Roster {
             slow_disks: BTreeSet::new(),
             resting: BTreeSet::new(),
             shunned: BTreeSet::new(),
+            stopping: BTreeSet::new(),
             strained: BTreeSet::new(),
             usual_strain: 0,
             agreed,
@@ -198,6 +200,8 @@ impl Roster {
         self.resting.extend(report.resting.then_some(node));
         self.shunned.remove(&node);
         self.shunned.extend((report.draining || report.resting && report.limping).then_some(node));
+        self.stopping.remove(&node);
+        self.stopping.extend(report.is_stopping.then_some(node));
         self.sick.remove(&node);
         self.sick.extend((report.limping || report.is_disk_slow).then_some(node));
         self.slow_disks.remove(&node);

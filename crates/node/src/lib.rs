@@ -83,7 +83,7 @@ pub use sight::Sight;
 pub use spools::{SpoolMark, SpoolWriter};
 pub use status::{NodeStatus, Status, status};
 pub use system::{Conditions, SystemTable, Wanted};
-pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED, Ticket};
+pub use tidemark_cluster::{Found as Founding, LONGEST_HOLD, REMOVED, Ticket, Vouched, vouch};
 pub use tidemark_meta::MAX_PARTITIONS;
 pub use tidemark_meta::{EpochRecord, Recovery, Setting};
 pub use tidemark_sql::statement::ViewOptions;
@@ -285,6 +285,7 @@ impl Node {
             scratch_dir: self.scratch_dir.join(ARRIVING),
             uploads: self.budgets.uploads.clone(),
             direct_nodes: tidemark_cluster::DIRECT_NODES,
+            has_new_voting: std::env::var_os("TIDEMARK_NEW_VOTING").is_some(),
         };
         let joining = async {
             match Cluster::join(config(log)).await {
@@ -394,6 +395,9 @@ impl Node {
                 tracing::warn!(%error, "stopping without a complete handover");
             } else if let Some(participant) = self.participant.get() {
                 let _ = tokio::time::timeout_at(deadline, participant.retire()).await;
+            }
+            if let Err(error) = cluster.hand_votes_on().await {
+                tracing::warn!(%error, "stopping without having handed all votes on");
             }
             cluster.host().shutdown().await;
             let (stamp, net) = (self.stamp.clone(), self.net.clone());

@@ -84,6 +84,7 @@ impl Node {
         if cluster.is_removed() {
             return Err(Code::NOT_READY.error(REMOVED));
         }
+        cluster.check_fitness()?;
         let asked = async { tokio::try_join!(cluster.overview(), cluster.current()) };
         let (mut overview, current) = match tokio::time::timeout(META_PATIENCE, asked).await {
             Ok(Ok((overview, current))) => (overview, Some(current)),
@@ -112,6 +113,7 @@ impl Node {
                 "the split into {count} partitions waits until no view is behind or suspended"
             ));
         }
+        problems.extend(cluster.advice_on_vouching(&overview));
         let news = cluster.news();
         let slow = news.slow_disks.iter().filter(|node| topology.nodes.contains_key(node));
         problems.extend(slow.map(|node| format!("node {node} has a slow disk")));

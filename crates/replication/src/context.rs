@@ -117,6 +117,11 @@ impl Context {
         }
     }
 
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        let condition = if node == self.node { self.links.own } else { self.links.condition(node) };
+        condition.is_stopping && self.is_alive(node)
+    }
+
     pub fn is_alive(&self, node: NodeId) -> bool {
         node == self.node || self.links.is_alive(node)
     }

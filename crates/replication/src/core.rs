@@ -266,7 +266,9 @@ impl Core {
         let has_died = self.context.links.tick();
         self.context.caught_up_ticks = self.context.caught_up_ticks.saturating_add(1);
         self.context.links.own.is_catching_up = self.context.caught_up_ticks <= CALM_TICKS;
-        let haste = if self.context.links.own.shuns_leads() { DRAINING_HASTE } else { 1 };
+        let links = &self.context.links;
+        let is_urgent = links.own.shuns_leads() || links.has_stopping_peer();
+        let haste = if is_urgent { DRAINING_HASTE } else { 1 };
         self.context.moves_left = (MOVES_PER_TICK + self.slots.len() / REPLICAS_PER_MOVE) * haste;
         if is_upkeep {
             self.context.links.want_none();
@@ -499,6 +501,23 @@ impl Core {
             };
             publish(group, status);
         }
+    }
+
+    pub fn holds_needed_votes(&self) -> bool {
+        let is_needed =
+            |slot| matches!(slot, &Slot::Running(ref it) if it.holds_needed_vote(&self.context));
+        self.slots.values().any(is_needed)
+    }
+
+    /// Returns how many replicas it has taken off probation.
+    pub fn vouch(&mut self) -> u32 {
+        let mut count = 0;
+        self.visit_all(|replica, context| {
+            let is_vouched_for = replica.vouch(context);
+            count += u32::from(is_vouched_for);
+            is_vouched_for
+        });
+        count
     }
 
     pub fn lacks_entries(&self) -> bool {

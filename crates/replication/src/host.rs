@@ -307,6 +307,27 @@ impl Host {
         self.0.inbox.post(move |driver| driver.core.context.links.own.is_draining = is_draining);
     }
 
+    /// Has the leaders of its groups see to it that they can do without this node's votes, which count
+    /// for little once it has restarted. Only a restart takes that back.
+    pub fn announce_stop(&self) {
+        self.0.inbox.post(move |driver| driver.core.context.links.own.is_stopping = true);
+    }
+
+    /// Whether some group is still doing that.
+    pub async fn holds_needed_votes(&self) -> bool {
+        let (answer, answered) = oneshot::channel();
+        self.0.inbox.post(move |driver| _ = answer.send(driver.core.holds_needed_votes()));
+        answered.await.unwrap_or(false)
+    }
+
+    /// Ends the probation of the replicas that have no leader, on an operator's word that this node's
+    /// disk is no older copy. Those that are known to lack something stay on it. Returns how many it ended.
+    pub async fn vouch(&self) -> Result<u32> {
+        let (answer, answered) = oneshot::channel();
+        self.0.inbox.post(move |driver| _ = answer.send(driver.core.vouch()));
+        answered.await.map_err(|_| stopped())
+    }
+
     /// Whether, at the last tick, every replica that is or should be here had a leader and its
     /// vote, was off probation, and had applied nearly all that is committed.
     pub fn is_caught_up(&self) -> bool {

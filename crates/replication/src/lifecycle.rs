@@ -153,6 +153,7 @@ impl Lifecycle {
             }
             Change::Cut { mut closed, last } => {
                 closed.record.shape.cut_after(last);
+                closed.record.may_lack_entries = true;
                 self.writer.save(closed.record.to_write(group)).await;
                 Ok(Outcome::Opened(Box::new(Closed { life: None, ..closed })))
             }

@@ -171,6 +171,10 @@ impl Links {
         self.peers.get(&node).map(|link| link.condition).unwrap_or_default()
     }
 
+    pub fn has_stopping_peer(&self) -> bool {
+        self.peers.values().any(|link| link.condition.is_stopping && link.is_alive())
+    }
+
     /// Whether a peer is heard, but so late that it may be unable to hand its leads over.
     pub fn is_choked(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|link| link.choked_ticks >= CHOKED_TICKS)

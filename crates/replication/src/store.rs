@@ -45,6 +45,10 @@ pub(crate) struct Record {
     /// It has no machine.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub is_witness: bool,
+    /// It was made empty, or gave up entries, and has been on probation ever since. So it may lack
+    /// what it once acknowledged, whatever an operator believes of its disk.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub may_lack_entries: bool,
 }
 
 /// Where a log starts when a checkpoint takes the place of its entries.
@@ -71,6 +75,7 @@ impl Record {
             installing,
             has_followed: false,
             is_witness: false,
+            may_lack_entries: true,
         }
     }
 

@@ -58,6 +58,9 @@ pub(crate) struct Condition {
     pub spare_bytes: Option<u64>,
     #[serde(default, with = "tidemark_base::release::Added::<6>")]
     pub losses: Losses,
+    /// It is about to stop, and will come back on probation.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub is_stopping: bool,
 }
 
 impl Condition {

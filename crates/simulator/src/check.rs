@@ -96,6 +96,11 @@ pub fn fail(check: Check, detail: String) {
     with_report(|report| _ = report.violation.get_or_insert(Violation { check, detail }));
 }
 
+/// Has the node that is running restarted at the end of its step.
+pub fn request_restart() {
+    WANTS_RESTART.set(true);
+}
+
 /// Whether the node that has just run has asked to be restarted.
 pub fn take_restart_request() -> bool {
     WANTS_RESTART.take()

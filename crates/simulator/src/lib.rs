@@ -13,6 +13,7 @@ mod cluster;
 mod disk;
 mod groups;
 mod refusals;
+mod restarts;
 mod roaming;
 mod sickness;
 mod storm;
@@ -97,6 +98,18 @@ pub fn run_with_refusals(seed: u64) -> Report {
     env::simulate(<_>::default());
     env::seed_random(seed);
     run_scenario(refusals::run)
+}
+
+/// Runs whole nodes that hand their votes on before they stop. Even seeds have a storm, and odd ones
+/// demand service through a restart beside a node that is away.
+pub fn run_with_restarts(seed: u64) -> Report {
+    env::simulate(<_>::default());
+    env::seed_random(seed);
+    run_scenario(if seed.is_multiple_of(2) {
+        restarts::run_storm
+    } else {
+        restarts::run_beside_absence
+    })
 }
 
 /// Runs twelve whole nodes, of which one is slow, and demands that the others take its work.

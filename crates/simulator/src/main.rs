@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use parking_lot::Mutex;
 use tidemark_simulator::{
-    Counts, Kind, Report, Violation, run, run_roaming, run_with_sick_node, run_with_two_faults,
-    run_witnessed, where_and_when,
+    Counts, Kind, Report, Violation, run, run_roaming, run_with_restarts, run_with_sick_node,
+    run_with_two_faults, run_witnessed, where_and_when,
 };
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -41,6 +41,9 @@ struct Args {
     /// One of twelve nodes is slow, and the others must take its work.
     #[arg(long, conflicts_with_all = ["roaming", "witnesses", "two_faults"])]
     sick: bool,
+    /// Nodes hand their votes on before they stop, and operators vouch for disks.
+    #[arg(long, conflicts_with_all = ["roaming", "witnesses", "two_faults", "sick"])]
+    restarts: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -100,6 +103,7 @@ fn main() -> ExitCode {
                 Args { witnesses: true, .. } => run_witnessed(seed),
                 Args { two_faults: true, .. } => run_with_two_faults(seed),
                 Args { sick: true, .. } => run_with_sick_node(seed),
+                Args { restarts: true, .. } => run_with_restarts(seed),
                 _ => run(seed),
             };
             totals.lock().add(seed, report);

@@ -257,7 +257,7 @@ impl<S: Scenario> World<S> {
                     self.scenario.inspect(node, &self.nodes[node].disk);
                 }
                 if check::take_restart_request() {
-                    check::note("restarts under a new id", ());
+                    check::note("restarts on request", ());
                     self.crash(node);
                     self.start(node);
                 }

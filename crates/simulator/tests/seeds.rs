@@ -1,8 +1,8 @@
 //! The quick seeds.
 
 use tidemark_simulator::{
-    Counts, Report, run, run_bridged, run_roaming, run_with_refusals, run_with_sick_node,
-    run_with_two_faults, run_with_wrong_clock, run_witnessed,
+    Counts, Report, run, run_bridged, run_roaming, run_with_refusals, run_with_restarts,
+    run_with_sick_node, run_with_two_faults, run_with_wrong_clock, run_witnessed,
 };
 
 fn run_all(run: fn(u64) -> Report, seeds: impl Iterator<Item = u64>, must_happen: &[&str]) {
@@ -69,6 +69,12 @@ fn epochs_commit_while_one_node_reaches_all() {
 #[test]
 fn a_slow_machine_loses_its_leads_and_nothing_moves_back() {
     run_all(run_with_sick_node, 0..18, &["fault: stolen time", "fault: choked link"]);
+}
+
+#[test]
+fn groups_serve_through_a_restart_beside_a_node_that_is_away() {
+    let cases = ["a loss, then a restart", "a pause during a restart", "vouched for"];
+    run_all(run_with_restarts, 0..60, &cases);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! `init`, `status` and `recover`, which speak to a node as its peers do, with the secret.
+//! `init`, `status`, `vouch` and `recover`, which speak to a node as its peers do, with the secret.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -188,6 +188,18 @@ fn print_status(status: &Status) {
     status.problems.iter().for_each(|problem| say(format_args!("problem: {problem}")));
     status.upgrade.iter().for_each(|upgrade| say(format_args!("upgrading {upgrade}")));
     status.holds.iter().for_each(|hold| say(format_args!("held: {hold}")));
+}
+
+pub async fn vouch(target: Target) -> anyhow::Result<()> {
+    let (addresses, secret) = target.resolve()?;
+    let Status { node_id, nodes, .. } = ask_status(&addresses, &secret).await?;
+    let asked =
+        nodes.iter().find(|node| node.id == node_id).context("the node lists no address")?;
+    let tidemark_node::Vouched { replicas, unreached } =
+        tidemark_node::vouch(&asked.address, &secret).await?;
+    say(format!("{replicas} replicas may vote again"));
+    unreached.iter().for_each(|node| say(format!("node {node} did not answer")));
+    Ok(())
 }
 
 #[derive(clap::Args)]

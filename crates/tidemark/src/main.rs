@@ -31,6 +31,9 @@ enum Command {
     Status(admin::StatusArgs),
     /// Goes on without nodes that are lost for good, where they leave a group no majority.
     Recover(admin::RecoverArgs),
+    /// Goes on without a node that restarted ones wait for, on your word that no folder is an older copy.
+    #[command(hide = true)]
+    Vouch(admin::Target),
     /// Prints the certificate with which clients check a cluster's nodes.
     Authority(credentials::SecretArgs),
     /// Copies one epoch of a running cluster to a folder or an object store.
@@ -76,6 +79,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Restore(args) => all_threads()?.block_on(backup::restore::run(args))?,
         Command::Init(args) => one_thread()?.block_on(admin::init(args))?,
         Command::Recover(args) => one_thread()?.block_on(admin::recover(args))?,
+        Command::Vouch(target) => one_thread()?.block_on(admin::vouch(target))?,
         Command::Status(args) => one_thread()?.block_on(admin::status(args))?,
         Command::Completions { shell } => print_completions(shell),
     }

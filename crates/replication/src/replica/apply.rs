@@ -263,7 +263,7 @@ impl Replica {
             let membership = Membership::decode(payload)
                 .unwrap_or_else(|error| env::halt(format_args!("{}: {error}", self.group)));
             self.set_membership(Membership { position, ..membership }, context);
-            self.has_new_membership = true;
+            self.has_new_record = true;
         }
     }
 

@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - Every replica opens on probation, and says so in each message. Probation ends when it wins a
-//!   unanimous election, or when its leader releases it (see `leader`).
+//!   unanimous election, when its leader releases it (see `leader`), or on an operator's word (`votes`).
 //! - A vote or an acknowledgement leaves only after all that came before it is synced. A leader's
 //!   messages wait only for its term, so its own sync overlaps its followers'.
 //! - An entry is applied only when it is committed. If it is not yet synced here, the machine's
@@ -22,6 +22,7 @@ mod messages;
 mod reads;
 mod steering;
 mod transfers;
+mod votes;
 mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -79,6 +80,8 @@ pub(crate) struct Replica {
     opened_term: u64,
     /// See [`Record::has_followed`].
     has_followed: bool,
+    /// See [`Record::may_lack_entries`].
+    may_lack_entries: bool,
     election: Election,
     /// Since it last knew a leader.
     leaderless_ticks: u32,
@@ -100,7 +103,7 @@ pub(crate) struct Replica {
     last_synced: NodeId,
     /// That of the latest entries, or of the most pressing if they came in one turn.
     pace: Pace,
-    has_new_membership: bool,
+    has_new_record: bool,
     is_truncation_due: bool,
     is_reading: bool,
     /// What this replica has added to the node's total.
@@ -162,6 +165,7 @@ impl Replica {
             led_term: 0,
             opened_term: record.term,
             has_followed: record.has_followed,
+            may_lack_entries: record.may_lack_entries,
             election: Election::default(),
             leaderless_ticks: u32::MAX,
             heard_commit: (0, 0),
@@ -175,7 +179,7 @@ impl Replica {
             synced_term: record.term,
             last_synced: record.id.node,
             pace: Pace::Prompt,
-            has_new_membership: false,
+            has_new_record: false,
             is_truncation_due: false,
             is_reading: false,
             counted_cache_bytes: 0,
@@ -249,11 +253,15 @@ impl Replica {
         self.applied() >= last.min(self.last_position())
     }
 
+    fn has_had_leader_lately(&self) -> bool {
+        self.known_leader().is_some() || self.leaderless_ticks <= HANDOVER_TICKS
+    }
+
     pub fn is_caught_up(&self) -> bool {
         let is_placed = self.target.contains(&self.id.node);
         !self.life.on_probation
             && (self.health().applies() || self.health() == Health::Witness && !is_placed)
-            && (self.known_leader().is_some() || self.leaderless_ticks <= HANDOVER_TICKS)
+            && self.has_had_leader_lately()
             && self.committed() - self.applied() <= CAUGHT_UP_ENTRIES
             && self.starving.1 <= STARVED_TICKS
             && (self.membership.has_full_vote(self.id) || !is_placed)
@@ -393,6 +401,9 @@ impl Replica {
 
     /// Does all that can be done without waiting.
     pub fn advance(&mut self, context: &mut Context) {
+        if !self.life.on_probation && std::mem::take(&mut self.may_lack_entries) {
+            self.has_new_record = true;
+        }
         // A change of membership may commit more, which is applied in the next pass.
         loop {
             self.lead(context);
@@ -400,7 +411,7 @@ impl Replica {
             self.apply_ahead(context);
             self.answer_reads(context);
             let truncates_through = self.truncate(context);
-            if !self.node.has_ready() && !self.has_new_membership && truncates_through.is_none() {
+            if !self.node.has_ready() && !self.has_new_record && truncates_through.is_none() {
                 break;
             }
             self.take_ready(truncates_through, context);
@@ -417,8 +428,8 @@ impl Replica {
         let (ready_number, term, entries) = (ready.number(), self.term(), ready.take_entries());
         self.node.mut_store().append(&entries);
         // A new commit position alone is not worth a write: the next one carries it.
-        let has_new_membership = std::mem::take(&mut self.has_new_membership);
-        if ready.must_sync() || has_new_membership || truncates_through.is_some() {
+        let has_new_record = std::mem::take(&mut self.has_new_record);
+        if ready.must_sync() || has_new_record || truncates_through.is_some() {
             let is_routine = !entries.is_empty() && term == self.synced_term;
             let pace = if is_routine { self.pace } else { Pace::Prompt };
             let write = Write { entries, truncates_through, ..self.record().to_write(self.group) };
@@ -465,6 +476,7 @@ impl Replica {
             contacts: self.contacts.clone(),
             installing: None,
             has_followed: self.has_followed,
+            may_lack_entries: self.may_lack_entries,
             is_witness: self.health() == Health::Witness,
         }
     }

@@ -5,7 +5,8 @@
 //! that is written off loses its vote, so that the others can be unanimous without it; but a group
 //! that has two voters never has fewer. One that is merely out of reach keeps it, or two voters
 //! would be left to face the next partition. A leader never removes itself: it hands over first.
-//! A [witness](super::witness) has a vote only while no full replica can have it.
+//! A [witness](super::witness) has a vote only while no full replica can have it. A voter that is about
+//! to [stop](super::votes) is treated as if it had.
 //!
 //! The lead goes to the target's first node or, in a large cluster, to one that is clearly less
 //! [strained](crate::strain). It leaves any that is draining, damaged, sick, or shorter of space than
@@ -23,7 +24,7 @@ use crate::strain::STRAIN_MARGIN;
 use crate::wire::{Mark, new_entry};
 
 /// No voter loses its vote before it has been dead for this long.
-const DEMOTION_TICKS: u32 = 40;
+pub(super) const DEMOTION_TICKS: u32 = 40;
 /// Unless it is in trouble, a leader hands over only after this long, and to a node that has been
 /// alive for as long.
 const SETTLING_TICKS: u32 = 10;
@@ -94,7 +95,8 @@ impl Replica {
         let is_settled = now.learners.is_empty()
             && leader.followers.iter().all(|follower| follower.dead_ticks == 0)
             && now.voters.iter().all(|id| self.is_wanted(id.node))
-            && now.voters.len() >= self.target.len();
+            && now.voters.len() >= self.target.len()
+            && !self.has_stopping_voter(context);
         if is_settled {
             return None;
         }
@@ -187,11 +189,13 @@ impl Replica {
         let keeps_vote = |id: &ReplicaId| {
             let follower = leader.follower(*id);
             follower.is_none_or(|it| it.dead_ticks < DEMOTION_TICKS || !it.is_written_off(context))
+                && !self.would_be_awaited(*id, context)
         };
         let witness = now.members().find(|id| self.stands_in(*id) && is_caught_up(id));
         let is_relieved = |id: ReplicaId| {
             witness.and(self.stand_in).is_some_and(|it| it.absent == id.node)
-                && leader.follower(id).is_some_and(|it| it.dead_ticks > 0)
+                && (leader.follower(id).is_some_and(|it| it.dead_ticks > 0)
+                    || context.is_stopping(id.node))
         };
         let (mut voters, mut spares): (Vec<_>, Vec<_>) = (now.voters.iter().copied())
             .filter(keeps_vote)
@@ -199,11 +203,22 @@ impl Replica {
         spares.extend(witness.filter(|id| !now.is_voter(*id)));
         let is_sound =
             |id: ReplicaId| leader.follower(id).is_some_and(|it| !it.health.is_damaged());
-        let is_ready =
-            |id: &&ReplicaId| self.is_wanted(id.node) && is_caught_up(id) && is_sound(**id);
+        let is_ready = |id: &&ReplicaId| {
+            self.is_wanted(id.node)
+                && is_caught_up(id)
+                && is_sound(**id)
+                && !context.is_stopping(id.node)
+        };
         voters.extend(now.learners.iter().filter(is_ready));
         let missing = self.target.len().max(2).saturating_sub(voters.len());
-        spares.sort_by_key(|&id| (!is_caught_up(&id), leader.is_witness(id), !self.stands_in(id)));
+        spares.sort_by_key(|&id| {
+            (
+                !is_caught_up(&id),
+                context.is_stopping(id.node),
+                leader.is_witness(id),
+                !self.stands_in(id),
+            )
+        });
         voters.extend(spares.into_iter().take(missing));
         let is_same = voters.len() == now.voters.len() && voters.iter().all(|&id| now.is_voter(id));
         // A change must not leave the group in the hands of replicas that cannot carry it.

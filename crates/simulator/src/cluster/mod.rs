@@ -50,6 +50,7 @@ struct Shared {
     keeps_default_settings: bool,
     refuses_some_changes: bool,
     has_zones: bool,
+    has_new_voting: bool,
     last_number: u64,
     /// The newest acknowledged write of each region.
     acknowledged: Vec<WriteAt>,
@@ -80,6 +81,15 @@ impl Nodes {
         self.shared.lock().refuses_some_changes = true;
     }
 
+    /// Holds for the nodes that start after it. Operators then restart nodes too.
+    pub fn use_new_voting(&mut self) {
+        self.shared.lock().has_new_voting = true;
+    }
+
+    pub fn cluster(&self, node: usize) -> Option<Arc<Cluster>> {
+        self.shared.lock().clusters[node].clone()
+    }
+
     async fn found(self, net: Net, nodes: usize) {
         let (regions, partitions) = (Some(self.regions), Some(self.partitions));
         let found = Found { regions, partitions, nodes: Some(nodes), is_private: true };
@@ -99,7 +109,9 @@ impl Nodes {
         database.refuses_some_changes = self.shared.lock().refuses_some_changes;
         let database = Arc::new(database);
         let zone = self.shared.lock().has_zones.then(|| zone_of(node).to_string());
+        let has_new_voting = self.shared.lock().has_new_voting;
         let joined = Cluster::join(Config {
+            has_new_voting,
             is_copy: false,
             net: net.clone(),
             zone: zone.unwrap_or_default(),
@@ -216,6 +228,12 @@ impl Scenario for Nodes {
 
     fn operate(&mut self, node: usize) {
         let Some(cluster) = self.shared.lock().clusters[node].clone() else { return };
+        if self.shared.lock().has_new_voting && !crate::one_in(4) {
+            return drop(tokio::spawn(async move {
+                crate::restarts::prepare_stop(&cluster).await;
+                crate::check::request_restart();
+            }));
+        }
         if self.shared.lock().has_zones && crate::one_in(2) {
             let wanted = cluster.topology().regions + 1;
             return drop(tokio::spawn(command(cluster, Command::Grow(Grow::Want(wanted)))));
