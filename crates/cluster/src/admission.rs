@@ -5,9 +5,11 @@
 //! coordinator, which admits about one epoch's quota of each stream at a time, and hears where each
 //! write has landed. Once an epoch has pinned those places, it admits the next.
 //!
+//! The current rows of a stream that is *held* wait in the same way, with an age of zero.
+//!
 //! No answer rests on this. Without a coordinator, or while its epochs fail, every write is admitted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +94,15 @@ impl Cluster {
         tokio::spawn(async move { this.ask_by(brief_search(), Land(ticket, at)).await });
     }
 
+    /// As the coordinator, names the streams that get more current rows than views can take.
+    pub fn hold_streams(&self, streams: BTreeSet<RelationId>) {
+        _ = self.as_leader(|_, roster| roster.held_streams = streams);
+    }
+
+    pub fn is_held(&self, stream: RelationId) -> bool {
+        self.known.borrow().news.held_streams.contains(&stream)
+    }
+
     pub fn admission(&self) -> &Admission {
         &self.admission
     }
@@ -161,11 +172,14 @@ impl Admission {
         self.change(|queue| _ = queue.failing_since.get_or_insert_with(Instant::now));
     }
 
-    /// Returns how many late rows of each stream the epoch had.
-    pub fn note_commit(&self) -> BTreeMap<RelationId, u64> {
+    /// Returns how many admitted rows of each stream the epoch had, and the streams whose current
+    /// writes are waiting.
+    pub fn note_commit(&self) -> (BTreeMap<RelationId, u64>, Vec<RelationId>) {
         let mut queue = self.queue.lock();
         queue.failing_since = None;
-        std::mem::take(&mut queue.pinned)
+        let current = queue.waiting.values().filter(|it| it.rows.age.is_zero());
+        let waiting = current.map(|it| it.rows.stream).collect();
+        (std::mem::take(&mut queue.pinned), waiting)
     }
 
     /// Whether the next epoch would let a waiting write go on.

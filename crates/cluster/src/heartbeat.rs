@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
-    Attempt, Code, Epoch, GroupId, Lineage, NodeId, PartitionId, Result, Timestamp, codec, release,
+    Attempt, Code, Epoch, GroupId, Lineage, NodeId, PartitionId, RelationId, Result, Timestamp,
+    codec, release,
 };
 use tidemark_meta::placement::MANY_NODES;
 use tidemark_meta::{NodeRecord, Setting, Settings, Topology};
@@ -194,6 +195,9 @@ pub struct News {
     /// They are drained, or sick for their links or cores. Other nodes' queries go without them if they can.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub shunned: BTreeSet<NodeId>,
+    /// They get more rows than views can take, so even their current writes wait for admission.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub held_streams: BTreeSet<RelationId>,
     /// They are about to stop, or have stopped in that way. Witnesses take their votes.
     #[serde(default, with = "tidemark_base::release::Added::<6>")]
     pub stopping: BTreeSet<NodeId>,

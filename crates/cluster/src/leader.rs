@@ -274,6 +274,7 @@ impl Cluster {
                 resting: roster.resting.union(&roster.strained).copied().collect(),
                 shunned: roster.shunned.clone(),
                 stopping: roster.stopping.clone(),
+                held_streams: roster.held_streams.clone(),
                 horizon,
                 lineage,
                 predecessors: match (NodeId(1)..from).contains(&state.recovering.newest_node) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Epoch, GroupId, Map, NodeId, Timestamp};
+use tidemark_base::{Epoch, GroupId, Map, NodeId, RelationId, Timestamp};
 use tidemark_meta::placement::Health;
 use tidemark_meta::{NodeRecord, Tenure, Topology};
 use tidemark_replication::{Member, STRAIN_MARGIN, Strain};
@@ -156,6 +156,7 @@ pub(crate) struct Roster {
     pub nodes_since: (u32, Instant),
     /// The coordinator's, and at first its predecessor's.
     pub tuning: Option<Tuning>,
+    pub held_streams: BTreeSet<RelationId>,
 }
 
 impl Roster {
@@ -182,6 +183,7 @@ impl Roster {
             upgraded_since: None,
             nodes_since: (0, since),
             tuning: None,
+            held_streams: BTreeSet::new(),
         }
     }
 

@@ -181,7 +181,7 @@ impl<'a> Coordinator<'a> {
         self.cluster.leader().conclude(failure.or(full_disks), needs_room || outcome.is_ok());
         let is_cold = std::mem::take(&mut self.warm_owners) != owners;
         match outcome {
-            Ok((summary, cost, phases)) => {
+            Ok((summary, mut cost, phases)) => {
                 tracing::trace!(?phases, "an epoch's phases");
                 self.spread(&phases, &cost);
                 self.phases.push(phases);
@@ -189,6 +189,7 @@ impl<'a> Coordinator<'a> {
                 if is_cold {
                     self.throttle.note_cold_start();
                 }
+                crate::crowding::review(cluster, &mut self.throttle, &mut cost);
                 self.throttle.note(&cost);
                 self.warm_owners = owners;
                 cluster.set_tuning(Tuning { width: self.throttle.width(0), ..Tuning::default() });

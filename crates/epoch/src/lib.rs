@@ -22,6 +22,7 @@ mod attempt;
 mod collectors;
 mod compute;
 mod coordinator;
+mod crowding;
 mod gather;
 mod hubs;
 mod judge;

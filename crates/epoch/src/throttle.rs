@@ -7,12 +7,14 @@
 //! The epoch's *width*, which is how much it reads of the logs, is scaled in the same way. Those rows
 //! cannot be passed, so its limits are far higher. `journal/throttle.md` has the reasons and figures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidemark_base::{CohortId, RelationId};
 use tidemark_cluster::LateQuotas;
 use tokio::time::Instant;
+
+use crate::crowding::{Crowding, Inflow};
 
 /// What may be added to an epoch while live rows arrive, or this fraction of a longer one.
 const SPARE_BESIDE_LIVE_ROWS: Duration = Duration::from_millis(300);
@@ -20,7 +22,7 @@ const SPARE_DIVISOR: u32 = 3;
 /// Live rows are expected, and an unused quota is trusted, for this long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// Work is blamed for at most this many times what its epoch has computed. The rest is a stall.
-const TIME_PER_COMPUTING: u32 = 3;
+pub const TIME_PER_COMPUTING: u32 = 3;
 const MIN_FACTOR: f64 = 0.25;
 const MAX_FACTOR: f64 = 4.0;
 /// A probe follows this many epochs with quotas. One that is far too long counts several times.
@@ -38,7 +40,7 @@ const FIRST_BACKLOG_SHARE: f64 = 0.25;
 const FIRST_WIDTH: f64 = 1.0 / 8.0;
 const MIN_WIDTH: f64 = 1.0 / 256.0;
 /// The width aims at this much computing, and at this many times the bytes that a quota may stage.
-const WIDEST_COMPUTING: Duration = Duration::from_secs(2);
+pub const WIDEST_COMPUTING: Duration = Duration::from_secs(2);
 const WIDEST_STAGING: f64 = 2.0;
 /// Time alone narrows it no further, as a slow epoch may owe nothing to its rows.
 const MIN_WIDTH_FOR_TIME: f64 = 1.0 / 16.0;
@@ -84,9 +86,11 @@ pub struct Cost {
     pub computing: Duration,
     /// The most that a node has staged, as a share of [its limit](crate::Compute::staging_bytes).
     pub staged: f64,
+    pub inflow: Inflow,
 }
 
 pub struct Throttle {
+    crowding: Crowding,
     /// Each with when it was last used.
     quotas: BTreeMap<Work, (f64, Instant)>,
     width: f64,
@@ -104,6 +108,7 @@ impl Default for Throttle {
     fn default() -> Self {
         let (quotas, calm, since_probe, is_probe, live_rows_at) = Default::default();
         Self {
+            crowding: Crowding::default(),
             quotas,
             width: FIRST_WIDTH,
             calm,
@@ -146,6 +151,25 @@ impl Throttle {
 
     /// For the epoch after the one that is running, since writes take time to be logged.
     pub fn late_quotas(&self) -> LateQuotas {
+        let mut quotas = self.quotas_of_late_rows();
+        quotas.by_stream.extend(self.crowding.quotas());
+        quotas
+    }
+
+    /// The streams whose current rows wait for admission too.
+    pub fn held_streams(&self) -> BTreeSet<RelationId> {
+        self.crowding.quotas().map(|(stream, _)| stream).collect()
+    }
+
+    /// Comes before [`Self::note`]. The rows of held streams count as live ones there.
+    pub fn note_inflow(&mut self, cost: &mut Cost, interval: Duration) {
+        let is_held =
+            |work: &Work| matches!(work, Work::Late(stream) if self.crowding.holds(*stream));
+        cost.has_live_rows |= cost.taken.extract_if(.., |(work, _)| is_held(work)).count() > 0;
+        self.crowding.note(cost, self.is_cold, interval);
+    }
+
+    fn quotas_of_late_rows(&self) -> LateQuotas {
         if self.is_probe_next() || !self.epochs_behind.is_multiple_of(EPOCHS_PER_LATE_QUOTA) {
             return LateQuotas::default();
         }
@@ -237,7 +261,7 @@ impl Throttle {
 
 /// The quota after an epoch that had room for `factor` times what it has taken. It grows by only
 /// half of that, since costs are noisy.
-fn scaled(quota: f64, taken: f64, factor: f64) -> f64 {
+pub fn scaled(quota: f64, taken: f64, factor: f64) -> f64 {
     match factor < 1.0 {
         true => quota.min(taken * factor.max(MIN_FACTOR)),
         false => quota.max(taken * factor.midpoint(1.0).min(MAX_FACTOR)),

@@ -1,5 +1,5 @@
 //! Which writes wait for [admission](tidemark_cluster::Admission): those of many late rows, to a
-//! stream that views read.
+//! stream that views read, and all to one that gets more rows than views can take.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,10 +27,13 @@ pub(crate) struct Unasked(Mutex<BTreeMap<RelationId, Arc<tokio::sync::Mutex<u64>
 impl Node {
     /// What a write must be [admitted](Self::admit) with, unless it may be saved at once.
     pub fn lateness(&self, Appended { stream, rows, time, .. }: Appended) -> Option<LateRows> {
-        let now = Timestamp::now().0.saturating_add(self.cluster().ok()?.clock_offset_us());
+        let cluster = self.cluster().ok()?;
+        let now = Timestamp::now().0.saturating_add(cluster.clock_offset_us());
         let age = time.map(|time| Timestamp(now).since(time.max(Timestamp(0))));
-        let age = age.or((rows >= UNTIMED_ROWS).then_some(LATE_AFTER))?;
-        (age >= LATE_AFTER && self.has_views(stream)).then_some(LateRows { stream, rows, age })
+        let age = age.or((rows >= UNTIMED_ROWS).then_some(LATE_AFTER));
+        let age = age.filter(|age| *age >= LATE_AFTER);
+        let age = age.or_else(|| cluster.is_held(stream).then_some(Duration::ZERO))?;
+        self.has_views(stream).then_some(LateRows { stream, rows, age })
     }
 
     /// The same for a piece of a spool. Readers wait for those, so they count as hardly late.

@@ -23,6 +23,7 @@ use self::casting::{Cast, Premises};
 use self::early::Launched;
 use self::reading::Readings;
 use crate::assign::Suspects;
+use crate::crowding::Inflow;
 use crate::judge::Judge;
 use crate::phases::{EpochPhases, Times};
 use crate::protocol::Failure;
@@ -208,6 +209,7 @@ impl<'a> Attempt<'a> {
         let mut taken = self.slices(&fed);
         let OpenAttempt { epoch, attempt, .. } = self.job.open;
         let rows: u64 = intake.values().map(|intake| intake.rows).sum();
+        let inflow = intake.iter().map(|(table, it)| (*table, it.rows)).collect();
         let commit = Commit {
             epoch,
             attempt,
@@ -229,7 +231,7 @@ impl<'a> Attempt<'a> {
         let (begun, total) = (started - self.began, started.elapsed());
         let is_early = self.job.early.is_some();
         tracing::debug!(%epoch, rows, is_early, ?begun, ?read, ?staged, ?total, "committed");
-        let late = self.cluster.admission().note_commit();
+        let (late, waited) = self.cluster.admission().note_commit();
         taken.extend(late.iter().map(|(stream, rows)| (Work::Late(*stream), *rows as f64)));
         let cost = Cost {
             taken,
@@ -239,6 +241,7 @@ impl<'a> Attempt<'a> {
             took: (begun + total - read + reading.longest).max(begun + total),
             computing: reading.computing + owning.computing,
             staged: owning.staged,
+            inflow: Inflow { rows: inflow, admitted: late, waited, has_backlog },
         };
         let mut times = Times::default();
         times.note("begin", me, begun);

@@ -1,0 +1,194 @@
+//! Slowing the writers of a stream that gets more current rows than views can take.
+//!
+//! Tables share each region's log, so one stream's backlog makes every view stale. Once epochs grow
+//! or fall behind, the stream with the most rows is *held*: its current writes wait for
+//! [admission](tidemark_cluster::Admission) as late ones do, before they are logged. Its quota keeps
+//! epochs short, unless that costs too much of its rate. `journal/overload.md` has the figures.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidemark_base::{RelationId, release};
+use tidemark_cluster::Cluster;
+use tokio::time::Instant;
+
+use crate::throttle::{Cost, TIME_PER_COMPUTING, Throttle, WIDEST_COMPUTING, scaled};
+
+/// Epochs are outrun if one computes for this long, and has this many times the rows of the last.
+const LONG_COMPUTING: Duration = Duration::from_millis(500);
+const GROWTH: f64 = 1.3;
+/// They are also if their pins have left rows behind for this long.
+const BEHIND_FOR: Duration = Duration::from_secs(2);
+/// A stream with fewer rows in an epoch is not the cause. It is also the least quota.
+const MANY_ROWS: u64 = 8192;
+/// What an epoch with a held stream aims at. Other views are about twice as stale.
+const SHORT_EPOCH: Duration = Duration::from_millis(1000);
+/// Longer epochs are cheaper for a row. The aim rises while the rate is under this share of the best.
+const FAIR_RATE: f64 = 0.7;
+const AIM_RISE: f64 = 1.15;
+/// A stream is let go once none of its current writes has had to wait for this long.
+const CALM_FOR: Duration = Duration::from_secs(5);
+
+struct Hold {
+    quota: f64,
+    aim: Duration,
+    /// The most rows a second that an epoch has taken in.
+    best_rate: f64,
+    waited_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Crowding {
+    held: BTreeMap<RelationId, Hold>,
+    last_rows: BTreeMap<RelationId, u64>,
+    behind_since: Option<Instant>,
+}
+
+/// What an epoch had of each stream.
+#[derive(Clone, Debug, Default)]
+pub struct Inflow {
+    pub rows: BTreeMap<RelationId, u64>,
+    /// The part of that which had waited for admission.
+    pub admitted: BTreeMap<RelationId, u64>,
+    /// The streams whose current writes have found their quota used up.
+    pub waited: Vec<RelationId>,
+    pub has_backlog: bool,
+}
+
+/// Takes in a committed epoch before the throttle does, and tells the gateways which streams are held.
+pub fn review(cluster: &Cluster, throttle: &mut Throttle, cost: &mut Cost) {
+    // Gateways of format 5 would not hear of it.
+    if release::in_force() < 6 {
+        return;
+    }
+    let interval = cluster.read_as_leader(|state| {
+        let (catalog, settings) = (state.catalog(), &state.settings);
+        let is_read = |table| catalog.defined().any(|it| it.sources().contains(&table));
+        let is_stream = |table| catalog.live().any(|it| it.id == table && it.is_stream());
+        cost.inflow
+            .rows
+            .retain(|table, rows| *rows >= MANY_ROWS / 2 && is_stream(*table) && is_read(*table));
+        if settings.follows_load() { Duration::ZERO } else { settings.longest_interval() }
+    });
+    throttle.note_inflow(cost, interval.unwrap_or_default());
+    cluster.hold_streams(throttle.held_streams());
+}
+
+impl Crowding {
+    pub fn quotas(&self) -> impl Iterator<Item = (RelationId, u64)> {
+        self.held.iter().map(|(stream, hold)| (*stream, hold.quota as u64))
+    }
+
+    pub fn holds(&self, stream: RelationId) -> bool {
+        self.held.contains_key(&stream)
+    }
+
+    /// An epoch that `is_cold` says nothing of what rows cost. None need be shorter than `interval`.
+    pub fn note(&mut self, cost: &Cost, is_cold: bool, interval: Duration) {
+        let (inflow, now) = (&cost.inflow, Instant::now());
+        let last_rows = std::mem::replace(&mut self.last_rows, inflow.rows.clone());
+        self.behind_since = inflow.has_backlog.then(|| self.behind_since.unwrap_or(now));
+        for (stream, hold) in &mut self.held {
+            hold.waited_at = if inflow.waited.contains(stream) { now } else { hold.waited_at };
+        }
+        self.held.retain(|_, hold| now - hold.waited_at < CALM_FOR);
+        let time = cost.took.min(cost.computing * TIME_PER_COMPUTING);
+        if is_cold || time.is_zero() {
+            return;
+        }
+        for (stream, hold) in &mut self.held {
+            hold.note(inflow.rows.get(stream).copied().unwrap_or(0) as f64, time, interval);
+        }
+        let unasked = |(stream, rows): (&RelationId, &u64)| {
+            (rows.saturating_sub(inflow.admitted.get(stream).copied().unwrap_or(0)), *stream)
+        };
+        let Some((rows, stream)) = inflow.rows.iter().map(unasked).max() else { return };
+        let is_growing = cost.taken.is_empty()
+            && cost.computing >= LONG_COMPUTING.max(interval)
+            && rows as f64 >= last_rows.get(&stream).copied().unwrap_or(0) as f64 * GROWTH;
+        let is_behind = self.behind_since.is_some_and(|since| now - since >= BEHIND_FOR);
+        if rows >= MANY_ROWS && (is_growing || is_behind) && !self.holds(stream) {
+            tracing::warn!(%stream, "a stream gets more rows than views can take; its writes will wait");
+            let (aim, best_rate) = (SHORT_EPOCH.max(interval), rows as f64 / time.as_secs_f64());
+            let quota = (best_rate * aim.as_secs_f64()).max(MANY_ROWS as f64);
+            self.held.insert(stream, Hold { quota, aim, best_rate, waited_at: now });
+        }
+    }
+}
+
+impl Hold {
+    fn note(&mut self, rows: f64, time: Duration, interval: Duration) {
+        // An epoch that came early, or was long for other work, shows nothing of the quota.
+        if rows < self.quota / 2.0 {
+            return;
+        }
+        let rate = rows / time.as_secs_f64();
+        self.best_rate = self.best_rate.max(rate);
+        let change = if rate < self.best_rate * FAIR_RATE { AIM_RISE } else { AIM_RISE.recip() };
+        let [shortest, longest] = [SHORT_EPOCH, WIDEST_COMPUTING].map(|it| it.max(interval));
+        self.aim = self.aim.mul_f64(change).clamp(shortest, longest);
+        let quota = scaled(self.quota, rows, self.aim.div_duration_f64(time));
+        // However slow epochs are for other reasons, the stream keeps some of its rate.
+        let least = self.best_rate * SHORT_EPOCH.as_secs_f64() / 4.0;
+        self.quota = quota.max(least).max(MANY_ROWS as f64);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STREAM: RelationId = RelationId(1);
+
+    /// A producer that waits when it must, and epochs that take `fixed_s` and a second for a million rows.
+    #[derive(Default)]
+    struct Model {
+        crowding: Crowding,
+        fixed_s: f64,
+        unsent: f64,
+        logged: f64,
+    }
+
+    impl Model {
+        /// Returns the longest and the last epoch, and the rows a second that were taken in.
+        async fn run(&mut self, rate: f64, seconds: f64) -> (f64, f64, f64) {
+            let (mut elapsed, mut longest, mut last, mut total) = (0.0, 0.0f64, 0.0, 0.0);
+            while elapsed < seconds {
+                let rows = std::mem::take(&mut self.logged);
+                last = self.fixed_s + rows / 1e6;
+                let (took, quota) = (Duration::from_secs_f64(last), self.crowding.quotas().next());
+                tokio::time::advance(took).await;
+                self.unsent += rate * last;
+                self.logged = quota.map_or(self.unsent, |it| self.unsent.min(it.1 as f64));
+                self.unsent -= self.logged;
+                let inflow = Inflow {
+                    rows: [(STREAM, rows as u64)].into(),
+                    waited: Vec::from_iter((self.unsent > 0.0).then_some(STREAM)),
+                    ..Inflow::default()
+                };
+                let cost = Cost { took, computing: took, inflow, ..Cost::default() };
+                self.crowding.note(&cost, false, Duration::ZERO);
+                (elapsed, longest, total) = (elapsed + last, longest.max(last), total + rows);
+            }
+            (longest, last, total / elapsed)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_held_to_short_epochs_at_nearly_the_full_rate_and_then_let_go() {
+        let mut model = Model { fixed_s: 0.05, ..Model::default() };
+        model.run(0.5e6, 20.0).await;
+        assert!(!model.crowding.holds(STREAM));
+        let (longest, last, rate) = model.run(2.4e6, 60.0).await;
+        assert!(longest < 2.5 && last < 1.1 && rate > 0.9e6, "{longest} {last} {rate}");
+        model.run(0.1e6, 150.0).await;
+        assert!(!model.crowding.holds(STREAM) && model.unsent == 0.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rate_that_only_long_epochs_can_take_is_still_taken() {
+        let mut model = Model { fixed_s: 0.8, ..Model::default() };
+        model.run(0.5e6, 200.0).await;
+        assert!(model.unsent < 1e6, "{} rows wait", model.unsent);
+    }
+}
