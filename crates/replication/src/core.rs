@@ -505,7 +505,7 @@ impl Core {
 
     pub fn holds_needed_votes(&self) -> bool {
         let is_needed =
-            |slot| matches!(slot, &Slot::Running(ref it) if it.holds_needed_vote(&self.context));
+            |slot: &Slot| matches!(slot, Slot::Running(it) if it.holds_needed_vote(&self.context));
         self.slots.values().any(is_needed)
     }
 

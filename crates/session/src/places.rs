@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
-use tidemark_base::{Budget, Code, Result};
+use tidemark_base::{Budget, Code, Error, Result};
 use tidemark_catalog::access::RoleId;
 
 const MAX_CONNECTIONS: usize = 5000;
@@ -84,12 +84,21 @@ impl Places {
             _ => 0,
         };
         if *total >= self.count + reserve {
-            let message = format!("too many connections: this port takes {}", self.count);
-            return Err(Code::TOO_MANY_CONNECTIONS.error(message));
+            return Err(self.refusal());
         }
         *total += 1;
         by_role.insert(role, own + 1);
         Ok(Place(self.taken.clone(), role))
+    }
+
+    /// Fails if there is no place for any role, so that a login can be refused before its costly part.
+    pub fn check_room(&self) -> Result<()> {
+        if self.taken() < self.count + self.reserve { Ok(()) } else { Err(self.refusal()) }
+    }
+
+    fn refusal(&self) -> Error {
+        let message = format!("too many connections: this port takes {}", self.count);
+        Code::TOO_MANY_CONNECTIONS.error(message)
     }
 
     pub fn taken(&self) -> usize {

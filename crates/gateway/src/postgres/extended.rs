@@ -223,9 +223,10 @@ impl Client {
             self.check_not_split(&prepared.statement, limit)?;
             let is_last = self.is_last(&prepared.statement).await?;
             let Self { wire, interrupt, connection, .. } = self;
-            let reply =
-                wait(wire, interrupt, pin!(connection.execute(prepared, parameters, is_last)))
-                    .await?;
+            let reply = {
+                let work = pin!(connection.execute(prepared, parameters, is_last));
+                super::wait_for(&prepared.statement, wire, interrupt, work).await?
+            };
             let output = match reply {
                 Reply::Rows(output) => output,
                 Reply::Done("SELECT") => return Err(self.connection.lacks_result()),

@@ -57,6 +57,7 @@ pub async fn greet(wire: &mut Wire, shared: &Shared) -> Result<Request> {
     }
     let name = parameters.iter().find(|(parameter, _)| parameter == "user");
     let (_, name) = name.ok_or_else(|| Code(*b"28000").error("no user name was given"))?;
+    shared.sessions.places.postgres.check_room()?;
     let address = wire.socket.address;
     let user = match shared.sessions.challenge(name).await? {
         Challenge::None(user) => user,

@@ -255,8 +255,10 @@ impl Client {
         if !prepared.parameters.is_empty() {
             return Err(Code(*b"42P02").error("there is no parameter $1"));
         }
-        let reply =
-            wait(wire, interrupt, pin!(connection.execute(&prepared, Vec::new(), is_last))).await?;
+        let reply = {
+            let work = pin!(connection.execute(&prepared, Vec::new(), is_last));
+            wait_for(&prepared.statement, wire, interrupt, work).await?
+        };
         let completion = match reply {
             Reply::Rows(output) => {
                 let formats = Formats::default();
@@ -361,6 +363,30 @@ async fn wait<T>(
         wire.flush().await?;
     }
     interrupt.guard(work).await
+}
+
+/// As [`wait`]. A query is dropped once its client has left, or clients that give up and come back
+/// would each leave one behind, with its connection's place.
+async fn wait_for<T>(
+    statement: &Statement,
+    wire: &mut Wire,
+    interrupt: &Interrupt,
+    mut work: Pin<&mut impl Future<Output = Result<T>>>,
+) -> Result<T> {
+    if statement.is_change() || !matches!(statement, Statement::Planned(..)) {
+        return wait(wire, interrupt, work).await;
+    }
+    if let Some(outcome) = poll_immediate(&mut work).await {
+        return outcome;
+    }
+    if wire.is_awaited {
+        wire.flush().await?;
+    }
+    tokio::select! {
+        biased;
+        error = wire.closed() => Err(error),
+        outcome = interrupt.guard(work) => outcome,
+    }
 }
 
 fn fields(severity: &str, mut error: Error) -> Vec<(u8, String)> {
