@@ -23,17 +23,19 @@ const BEHIND_FOR: Duration = Duration::from_secs(2);
 const MANY_ROWS: u64 = 8192;
 /// What an epoch with a held stream aims at. Other views are about twice as stale.
 const SHORT_EPOCH: Duration = Duration::from_millis(1000);
-/// Longer epochs are cheaper for a row. The aim rises while the rate is under this share of the best.
-const FAIR_RATE: f64 = 0.7;
-const AIM_RISE: f64 = 1.15;
+/// Long epochs can be far cheaper for a row. So they are shortened only after one of this length has
+/// shown the stream's full rate, and only while short ones reach this share of it.
+const LONG_EPOCH: Duration = Duration::from_millis(1500);
+const FAIR_RATE: f64 = 0.75;
 /// A stream is let go once none of its current writes has had to wait for this long.
 const CALM_FOR: Duration = Duration::from_secs(5);
 
 struct Hold {
     quota: f64,
-    aim: Duration,
-    /// The most rows a second that an epoch has taken in.
-    best_rate: f64,
+    least_quota: f64,
+    /// The rows a second that long epochs take in, and short ones. Each is a mean of the last few.
+    long_rate: Option<f64>,
+    short_rate: Option<f64>,
     waited_at: Instant,
 }
 
@@ -109,28 +111,33 @@ impl Crowding {
         let is_behind = self.behind_since.is_some_and(|since| now - since >= BEHIND_FOR);
         if rows >= MANY_ROWS && (is_growing || is_behind) && !self.holds(stream) {
             tracing::warn!(%stream, "a stream gets more rows than views can take; its writes will wait");
-            let (aim, best_rate) = (SHORT_EPOCH.max(interval), rows as f64 / time.as_secs_f64());
-            let quota = (best_rate * aim.as_secs_f64()).max(MANY_ROWS as f64);
-            self.held.insert(stream, Hold { quota, aim, best_rate, waited_at: now });
+            self.held.insert(stream, Hold::new(rows as f64, time, interval));
         }
     }
 }
 
 impl Hold {
+    fn new(rows: f64, time: Duration, interval: Duration) -> Self {
+        let rate = rows / time.as_secs_f64();
+        let quota = (rate * SHORT_EPOCH.max(interval).as_secs_f64()).max(MANY_ROWS as f64);
+        // However slow epochs are for other reasons, the stream keeps some of its rate.
+        let least_quota = (quota / 4.0).max(MANY_ROWS as f64);
+        let long_rate = (time >= LONG_EPOCH).then_some(rate);
+        Self { quota, least_quota, long_rate, short_rate: None, waited_at: Instant::now() }
+    }
+
     fn note(&mut self, rows: f64, time: Duration, interval: Duration) {
         // An epoch that came early, or was long for other work, shows nothing of the quota.
         if rows < self.quota / 2.0 {
             return;
         }
-        let rate = rows / time.as_secs_f64();
-        self.best_rate = self.best_rate.max(rate);
-        let change = if rate < self.best_rate * FAIR_RATE { AIM_RISE } else { AIM_RISE.recip() };
-        let [shortest, longest] = [SHORT_EPOCH, WIDEST_COMPUTING].map(|it| it.max(interval));
-        self.aim = self.aim.mul_f64(change).clamp(shortest, longest);
-        let quota = scaled(self.quota, rows, self.aim.div_duration_f64(time));
-        // However slow epochs are for other reasons, the stream keeps some of its rate.
-        let least = self.best_rate * SHORT_EPOCH.as_secs_f64() / 4.0;
-        self.quota = quota.max(least).max(MANY_ROWS as f64);
+        let (rate, long_rate) = (rows / time.as_secs_f64(), self.long_rate);
+        let mean = if time >= LONG_EPOCH { &mut self.long_rate } else { &mut self.short_rate };
+        *mean = Some(mean.or(long_rate).map_or(rate, |mean| (3.0 * mean + rate) / 4.0));
+        let is_fair = |long| self.short_rate.is_none_or(|short| short >= long * FAIR_RATE);
+        let aim = if self.long_rate.is_some_and(is_fair) { SHORT_EPOCH } else { WIDEST_COMPUTING };
+        let factor = aim.max(interval).div_duration_f64(time);
+        self.quota = scaled(self.quota, rows, factor).max(self.least_quota);
     }
 }
 
