@@ -5,6 +5,7 @@ pub mod admission;
 pub mod connection;
 pub mod counters;
 mod definition_text;
+mod door;
 pub mod interrupt;
 mod lease;
 pub mod login;
@@ -44,6 +45,7 @@ pub struct Sessions {
     /// Stops every task wherever it is.
     pub closed: CancellationToken,
     tasks: TaskTracker,
+    door: door::Door,
     lease: Arc<lease::Lease>,
     parking: connection::Parking,
     losses: connection::Losses,
@@ -72,6 +74,7 @@ impl Sessions {
             closing: closed.child_token(),
             closed,
             tasks: TaskTracker::new(),
+            door: door::Door::new(),
             lease: lease::Lease::new(),
             parking: connection::Parking::new(),
             losses: Default::default(),

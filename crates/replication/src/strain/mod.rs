@@ -36,7 +36,7 @@ const ROUND_TRIP_ALLOWANCE_US: f64 = 60_000.0;
 /// With round trips as long as this, a sick node cannot be relied on to hand over or to serve.
 pub(crate) const CHOKED_US: u32 = 400_000;
 /// A sick node that stalls or is choked for this long sends its clients away.
-const OVERWHELMED_TICKS: u32 = 20;
+const OVERWHELMED_TICKS: u32 = 15;
 /// Leads return after this long. It doubles for a node that falls sick again before it is trusted.
 const RECOVERY_TICKS: u32 = 200;
 const LONGEST_RECOVERY_TICKS: u32 = 6400;

@@ -484,6 +484,9 @@ impl Connection {
         if let Some(at) = at.filter(|it| !it.record().backlogs.is_empty()) {
             whole = Box::pin(self.recomputing(prepared, (whole, lists), at)).await?;
         }
+        if snapshot.is_some() && matches!(plan.action, Action::Read) {
+            self.shared.door.enter().await;
+        }
         let rows = self.shared.engine.run(&whole, parameters, snapshot.clone());
         let rows = AssertUnwindSafe(rows).catch_unwind();
         let rows =
