@@ -1,10 +1,11 @@
 //! A node's regular report to the meta leader, and what it learns in return.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{
     Attempt, Code, Epoch, GroupId, Lineage, NodeId, PartitionId, RelationId, Result, Timestamp,
@@ -150,7 +151,7 @@ pub(crate) struct Report {
     /// The latest version that its release knows.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub newest_format: u8,
-    /// The peers that it has found gone. A new meta leader need not wait for their reports.
+    /// The peers that it has found gone. The meta leader need not wait long for their reports.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     pub lost: Vec<NodeId>,
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
@@ -429,7 +430,8 @@ impl Cluster {
             (quiet_since, answered_at) = (Instant::now(), Instant::now());
             let nodes = self.topology().nodes.len() as u32;
             let pause = (LEADER_TIME_PER_REPORT * nodes).clamp(REPORT_EVERY, LONGEST_PAUSE);
-            _ = timeout(pause, self.hurried.notified()).await;
+            let (hurried, peer_lost) = (pin!(self.hurried.notified()), pin!(self.host.peer_lost()));
+            _ = timeout(pause, select(hurried, peer_lost)).await;
         }
     }
 

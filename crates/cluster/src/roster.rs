@@ -17,6 +17,9 @@ use crate::{LONGEST_HOLD, Upgrade};
 
 /// A node that has not reported for this long is down.
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// So is one that has missed a report, once this many of its peers have found it gone.
+const ACCUSERS: usize = 2;
+const MISSED_REPORT: Duration = Duration::from_millis(700);
 /// While most nodes are late, the fault is the leader's or the network's, and giving up on them
 /// all would stop epochs. A node then has this many times the median silence, up to a limit.
 const MEDIAN_SILENCES: u32 = 4;
@@ -133,6 +136,8 @@ pub(crate) struct Roster {
     reports: BTreeMap<NodeId, (Instant, Report)>,
     /// Those that have not reported in this term, and that the last leader or a peer has found gone.
     absent: BTreeSet<NodeId>,
+    /// For each node, the peers that have said since its last report that it is gone.
+    accusers: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The groups whose leaders have said that they lead no more: when, who, and its last word.
     vacated: Map<GroupId, (Instant, NodeId, Led)>,
     /// Each region's bytes a second, as of a time.
@@ -169,6 +174,7 @@ impl Roster {
             down_after,
             reports,
             absent,
+            accusers: BTreeMap::new(),
             vacated,
             heat,
             sick: BTreeSet::new(),
@@ -198,6 +204,11 @@ impl Roster {
         }
         self.absent.extend(report.lost.iter().filter(|it| !self.reports.contains_key(it)));
         self.absent.remove(&node);
+        report
+            .lost
+            .iter()
+            .for_each(|lost| _ = self.accusers.entry(*lost).or_default().insert(node));
+        self.accusers.remove(&node);
         self.resting.remove(&node);
         self.resting.extend(report.resting.then_some(node));
         self.shunned.remove(&node);
@@ -239,7 +250,11 @@ impl Roster {
     }
 
     pub fn is_down(&self, node: NodeId) -> bool {
-        self.silence(node) >= self.down_after || self.absent.contains(&node)
+        let is_accused = self.accusers.get(&node).is_some_and(|peers| peers.len() >= ACCUSERS);
+        // While most are late, it may be the peers that are cut off.
+        let is_gone = is_accused && self.down_after == DOWN_AFTER;
+        let patience = if is_gone { MISSED_REPORT } else { self.down_after };
+        self.silence(node) >= patience || self.absent.contains(&node)
     }
 
     /// The latest version that a node knows, unless it is down.
@@ -365,7 +380,11 @@ impl Roster {
             false => Some((node, self.state(node, topology.nodes.get(&node)?))),
         };
         Outlook {
-            nodes: self.recent(self.down_after).filter_map(state).collect(),
+            nodes: self
+                .recent(self.down_after)
+                .filter(|it| !self.is_down(it.0))
+                .filter_map(state)
+                .collect(),
             unheard: self.unheard(topology),
             leaders: self
                 .leaders()
@@ -483,6 +502,21 @@ mod tests {
         assert_eq!(down_after(2, &[1, 2, 3]).await, [4, 5]);
         assert_eq!(down_after(2, &[1]).await, [0; 0]);
         assert_eq!(down_after(4, &[1]).await, [2, 3, 4, 5]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_has_missed_a_report_is_down_on_the_word_of_two_peers() {
+        let (mut roster, lost) = (Roster::new(1, BTreeSet::new()), NodeId(3));
+        let accusation = || Report { lost: vec![lost], ..Report::default() };
+        roster.hear(lost, Report::default());
+        [1, 2].into_iter().for_each(|peer| roster.hear(NodeId(peer), accusation()));
+        assert!(!roster.is_down(lost));
+        tokio::time::advance(MISSED_REPORT).await;
+        assert!(roster.is_down(lost) && !roster.outlook(&listed(3)).nodes.contains_key(&lost));
+        roster.hear(lost, Report::default());
+        roster.hear(NodeId(1), accusation());
+        tokio::time::advance(MISSED_REPORT).await;
+        assert!(!roster.is_down(lost));
     }
 
     #[tokio::test(start_paused = true)]

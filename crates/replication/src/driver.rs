@@ -18,7 +18,7 @@ use tidemark_base::room::Room;
 use tidemark_base::usage::Work;
 use tidemark_base::{GroupId, NodeId, Timestamp, env, waits};
 use tidemark_net::{Gather, Lane, Net, Pace};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep};
 
@@ -79,6 +79,7 @@ pub(crate) struct Board {
     pub lacks_entries: AtomicBool,
     pub is_disk_stuck: AtomicBool,
     pub verdict: RwLock<Verdict>,
+    pub peer_lost: Notify,
     pub room: RwLock<Option<Room>>,
     queued_frame_bytes: AtomicUsize,
 }
@@ -214,7 +215,10 @@ impl Driver {
         self.net.take_refusals().for_each(|node| self.core.context.links.note_exit(node));
         self.judge();
         self.core.tick();
-        self.core.context.links.fallen_silent().for_each(|node| self.net.suspect(node));
+        for node in self.core.context.links.fallen_silent() {
+            self.net.suspect(node);
+            self.board.peer_lost.notify_one();
+        }
         let unsynced_ticks = self.core.context.links.own.unsynced_ticks;
         if unsynced_ticks == PROBE_TICKS {
             self.lifecycle.writer.submit(std::iter::empty(), Pace::Prompt);

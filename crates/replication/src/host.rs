@@ -350,6 +350,11 @@ impl Host {
         *self.0.board.verdict.read()
     }
 
+    /// Resolves once a peer's pulses have stopped since it last did. It is for one caller.
+    pub async fn peer_lost(&self) {
+        self.0.board.peer_lost.notified().await;
+    }
+
     pub fn set_company(&self, company: Company) {
         self.0.inbox.post(move |driver| driver.core.context.links.company = company);
     }
