@@ -59,6 +59,9 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [clocks](clocks.md) | Two times for an epoch, since an outage and wrong clocks look alike |
 | [moving-partitions](moving-partitions.md) | Which dead voter loses its vote, so that a majority always serves |
 | [witnesses](witnesses.md) | A vote without a copy, so that a dead machine and then a zone stop nothing |
+| [restarts](restarts.md) | Handing votes on before a stop, since no peer can vouch for a disk |
+| [strain](strain.md) | One measure of a slow machine, by which each node judges itself |
+| [overload](overload.md) | Slowing one stream's writers, and a door for reads |
 | [rolling-upgrades](rolling-upgrades.md) | One version for a cluster, which new nodes write until all are new |
 | [splits](splits.md) | Adding regions without moving a row |
 | [partition-splits](partition-splits.md) | Dividing view state under load |
