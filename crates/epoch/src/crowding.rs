@@ -36,6 +36,8 @@ struct Hold {
     /// The rows a second that long epochs take in, and short ones. Each is a mean of the last few.
     long_rate: Option<f64>,
     short_rate: Option<f64>,
+    /// Short epochs have proved too dear, and are not tried again.
+    needs_long_epochs: bool,
     waited_at: Instant,
 }
 
@@ -123,7 +125,14 @@ impl Hold {
         // However slow epochs are for other reasons, the stream keeps some of its rate.
         let least_quota = (quota / 4.0).max(MANY_ROWS as f64);
         let long_rate = (time >= LONG_EPOCH).then_some(rate);
-        Self { quota, least_quota, long_rate, short_rate: None, waited_at: Instant::now() }
+        Self {
+            quota,
+            least_quota,
+            long_rate,
+            short_rate: None,
+            needs_long_epochs: false,
+            waited_at: Instant::now(),
+        }
     }
 
     fn note(&mut self, rows: f64, time: Duration, interval: Duration) {
@@ -134,8 +143,10 @@ impl Hold {
         let (rate, long_rate) = (rows / time.as_secs_f64(), self.long_rate);
         let mean = if time >= LONG_EPOCH { &mut self.long_rate } else { &mut self.short_rate };
         *mean = Some(mean.or(long_rate).map_or(rate, |mean| (3.0 * mean + rate) / 4.0));
-        let is_fair = |long| self.short_rate.is_none_or(|short| short >= long * FAIR_RATE);
-        let aim = if self.long_rate.is_some_and(is_fair) { SHORT_EPOCH } else { WIDEST_COMPUTING };
+        let rates = self.short_rate.zip(self.long_rate);
+        self.needs_long_epochs |= rates.is_some_and(|(short, long)| short < long * FAIR_RATE);
+        let may_shorten = self.long_rate.is_some() && !self.needs_long_epochs;
+        let aim = if may_shorten { SHORT_EPOCH } else { WIDEST_COMPUTING };
         let factor = aim.max(interval).div_duration_f64(time);
         self.quota = scaled(self.quota, rows, factor).max(self.least_quota);
     }

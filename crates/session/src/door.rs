@@ -1,12 +1,12 @@
-//! Letting reads begin only as fast as the clients' threads get through them.
+//! Letting logins and reads go on only as fast as the clients' threads get through them.
 //!
-//! A small read is computed and encoded on those threads. If thousands were runnable at once, each step
-//! of a write or a login would wait for them all, and every client would time out together. So a read
-//! holds one of a few passes while it lets the other tasks run once. That bounds the reads in each
-//! round of the scheduler, however long any of them then waits for other nodes.
+//! A small read is planned, computed and encoded on those threads. If thousands were runnable at once,
+//! each step of a write would wait for them all, and every client would time out together. So before
+//! each costly [`Step`] a client holds one of a few passes while it lets the other tasks run once. That
+//! bounds the steps in each round of the scheduler, however long any then waits for other nodes.
 //!
-//! Once the queue is long, most passes go to its newest reads, whose clients are still waiting. The
-//! others keep a patient client from starving.
+//! Once the queue is long, most passes go to the clients that are nearest to an answer, and among those
+//! to the newest, which are still waiting. The others keep a patient client from starving.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,46 +18,54 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 const PASSES_PER_THREAD: usize = 2;
-/// The queue is long once its oldest read has waited for this time. One pass in so many then goes to that.
+/// The queue is long once its oldest client has waited for this time. One pass in so many then goes to that.
 const LONG_WAIT: Duration = Duration::from_millis(200);
-const PASSES_PER_OLDEST: u32 = 4;
+const PASSES_PER_OLDEST: u32 = 8;
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    Run,
+    Plan,
+    LogIn,
+}
 
 #[derive(Clone)]
-pub(crate) struct Door(Arc<Mutex<Queue>>);
+pub struct Door(Arc<Mutex<Queue>>);
 
-/// It has at most one read of each connection, beside those that have just been given up.
+/// It has at most one step of each connection, beside those that have just been given up.
 struct Queue {
     free_passes: usize,
-    waiting: VecDeque<(Instant, oneshot::Sender<Pass>)>,
+    /// By step.
+    waiting: [VecDeque<(Instant, oneshot::Sender<Pass>)>; 3],
     passed: u32,
 }
 
-/// It goes to the next read when it is dropped.
+/// It goes to the next client when it is dropped.
 struct Pass(Option<Door>);
 
 impl Door {
     /// For the threads of the current runtime.
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let free_passes = Handle::current().metrics().num_workers() * PASSES_PER_THREAD;
-        Self(Arc::new(Mutex::new(Queue { free_passes, waiting: VecDeque::new(), passed: 0 })))
+        Self(Arc::new(Mutex::new(Queue { free_passes, waiting: <_>::default(), passed: 0 })))
     }
 
-    pub async fn enter(&self) {
-        let _pass = match self.take_or_queue() {
+    pub async fn enter(&self, step: Step) {
+        let _pass = match self.take_or_queue(step) {
             Ok(pass) => Some(pass),
             Err(turn) => turn.await.ok(),
         };
         tokio::task::yield_now().await;
     }
 
-    fn take_or_queue(&self) -> Result<Pass, oneshot::Receiver<Pass>> {
+    fn take_or_queue(&self, step: Step) -> Result<Pass, oneshot::Receiver<Pass>> {
         let mut queue = self.0.lock();
         if let Some(left) = queue.free_passes.checked_sub(1) {
             queue.free_passes = left;
             return Ok(Pass(Some(self.clone())));
         }
         let (sender, turn) = oneshot::channel();
-        queue.waiting.push_back((Instant::now(), sender));
+        queue.waiting[step as usize].push_back((Instant::now(), sender));
         Err(turn)
     }
 }
@@ -65,13 +73,18 @@ impl Door {
 impl Queue {
     /// Who gets a pass that has come back. It is free if nobody does.
     fn next(&mut self) -> Option<oneshot::Sender<Pass>> {
-        while self.waiting.pop_front_if(|(_, turn)| turn.is_closed()).is_some() {}
-        let is_long = self.waiting.front().is_some_and(|(since, _)| since.elapsed() >= LONG_WAIT);
+        for line in &mut self.waiting {
+            while line.pop_front_if(|(_, turn)| turn.is_closed()).is_some() {}
+        }
+        let fronts =
+            self.waiting.iter().zip(0..).filter_map(|(it, step)| Some((it.front()?.0, step)));
         self.passed = self.passed.wrapping_add(1);
-        let next = match is_long && !self.passed.is_multiple_of(PASSES_PER_OLDEST) {
-            true => self.waiting.pop_back(),
-            false => self.waiting.pop_front(),
-        };
+        let next = fronts.min().and_then(|(since, step)| {
+            match since.elapsed() >= LONG_WAIT && !self.passed.is_multiple_of(PASSES_PER_OLDEST) {
+                true => self.waiting.iter_mut().find_map(VecDeque::pop_back),
+                false => self.waiting[step].pop_front(),
+            }
+        });
         self.free_passes += usize::from(next.is_none());
         next.map(|(_, turn)| turn)
     }
@@ -93,12 +106,14 @@ mod tests {
 
     use super::*;
 
-    /// The order in which eight reads pass that have waited so long. The client of the first has left.
+    /// The order in which ten clients pass that have waited so long. The first has left, and the last logs in.
     async fn order_after(wait: Duration) -> Vec<usize> {
         let door = Door::new();
-        let [mut pass, _other] = [(); PASSES_PER_THREAD].map(|()| door.take_or_queue().ok());
-        let queue = |number| (number, door.take_or_queue().err().unwrap());
-        let (mut turns, mut order) = (Vec::from_iter((0..8).map(queue)), Vec::new());
+        let [mut pass, _other] =
+            [(); PASSES_PER_THREAD].map(|()| door.take_or_queue(Step::Run).ok());
+        let step = |number| if number == 9 { Step::LogIn } else { Step::Run };
+        let queue = |number| (number, door.take_or_queue(step(number)).err().unwrap());
+        let (mut turns, mut order) = (Vec::from_iter((0..10).map(queue)), Vec::new());
         turns.remove(0);
         tokio::time::advance(wait).await;
         while pass.take().is_some() {
@@ -109,20 +124,20 @@ mod tests {
                 false
             });
         }
-        assert!(door.take_or_queue().is_ok(), "no pass is lost");
+        assert!(door.take_or_queue(Step::Run).is_ok(), "no pass is lost");
         order
     }
 
     #[tokio::test(start_paused = true)]
-    async fn reads_pass_in_order_until_the_queue_is_long_and_then_mostly_newest_first() {
-        assert_eq!(order_after(Duration::ZERO).await, [1, 2, 3, 4, 5, 6, 7]);
-        assert_eq!(order_after(LONG_WAIT).await, [7, 6, 5, 1, 4, 3, 2]);
+    async fn clients_pass_in_order_until_the_queue_is_long_and_then_the_newest_reads_first() {
+        assert_eq!(order_after(Duration::ZERO).await, [1, 2, 3, 4, 5, 6, 7, 8, 9]);
+        assert_eq!(order_after(LONG_WAIT).await, [8, 7, 6, 5, 4, 3, 2, 1, 9]);
     }
 
     #[tokio::test]
     async fn a_read_that_is_given_up_gives_its_pass_back() {
         let door = Door::new();
-        (0..10).for_each(|_| assert!(door.enter().now_or_never().is_none()));
+        (0..10).for_each(|_| assert!(door.enter(Step::Run).now_or_never().is_none()));
         assert_eq!(door.0.lock().free_passes, PASSES_PER_THREAD);
     }
 }

@@ -5,7 +5,7 @@ pub mod admission;
 pub mod connection;
 pub mod counters;
 mod definition_text;
-mod door;
+pub mod door;
 pub mod interrupt;
 mod lease;
 pub mod login;
@@ -37,6 +37,7 @@ pub struct Sessions {
     pub node: Arc<Node>,
     pub engine: Arc<Engine>,
     pub logins: login::Logins,
+    pub door: door::Door,
     pub places: places::Ports,
     pub counters: counters::Counters,
     pub connectors: Arc<Connectors>,
@@ -45,7 +46,6 @@ pub struct Sessions {
     /// Stops every task wherever it is.
     pub closed: CancellationToken,
     tasks: TaskTracker,
-    door: door::Door,
     lease: Arc<lease::Lease>,
     parking: connection::Parking,
     losses: connection::Losses,

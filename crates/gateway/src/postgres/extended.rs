@@ -225,7 +225,7 @@ impl Client {
             let Self { wire, interrupt, connection, .. } = self;
             let reply = {
                 let work = pin!(connection.execute(prepared, parameters, is_last));
-                super::wait_for(&prepared.statement, wire, interrupt, work).await?
+                super::wait_for(super::is_query(&prepared.statement), wire, interrupt, work).await?
             };
             let output = match reply {
                 Reply::Rows(output) => output,

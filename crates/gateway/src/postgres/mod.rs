@@ -251,13 +251,15 @@ impl Client {
 
     async fn simple_statement(&mut self, statement: Statement, is_last: bool) -> Result<()> {
         let Self { wire, interrupt, connection, .. } = self;
-        let prepared = wait(wire, interrupt, pin!(connection.prepare(statement, &[]))).await?;
+        let is_query = is_query(&statement);
+        let prepared =
+            wait_for(is_query, wire, interrupt, pin!(connection.prepare(statement, &[]))).await?;
         if !prepared.parameters.is_empty() {
             return Err(Code(*b"42P02").error("there is no parameter $1"));
         }
         let reply = {
             let work = pin!(connection.execute(&prepared, Vec::new(), is_last));
-            wait_for(&prepared.statement, wire, interrupt, work).await?
+            wait_for(is_query, wire, interrupt, work).await?
         };
         let completion = match reply {
             Reply::Rows(output) => {
@@ -365,15 +367,19 @@ async fn wait<T>(
     interrupt.guard(work).await
 }
 
+fn is_query(statement: &Statement) -> bool {
+    matches!(statement, Statement::Planned(..)) && !statement.is_change()
+}
+
 /// As [`wait`]. A query is dropped once its client has left, or clients that give up and come back
 /// would each leave one behind, with its connection's place.
 async fn wait_for<T>(
-    statement: &Statement,
+    is_query: bool,
     wire: &mut Wire,
     interrupt: &Interrupt,
     mut work: Pin<&mut impl Future<Output = Result<T>>>,
 ) -> Result<T> {
-    if statement.is_change() || !matches!(statement, Statement::Planned(..)) {
+    if !is_query {
         return wait(wire, interrupt, work).await;
     }
     if let Some(outcome) = poll_immediate(&mut work).await {

@@ -10,7 +10,7 @@ use tidemark_base::machine::{Checkpoint, StateMachine};
 use tidemark_base::sync_gate::SyncGate;
 use tidemark_base::{Code, GroupId, NodeId, Position, RegionId, Result, codec, env};
 use tidemark_net::sim::Network;
-use tidemark_replication::{Host, Limits, Machines, MemoryLog, Refusal, Status};
+use tidemark_replication::{Host, Limits, Log, Machines, MemoryLog, Refusal, Status};
 use tokio::time::{Instant, sleep};
 
 pub const GROUP: GroupId = GroupId::Region(RegionId(0));
@@ -199,6 +199,9 @@ impl Rig {
         rig.checkpoint().await;
         rig.write(1).await;
         rig.settle().await;
+        // Whichever is elected must then send a checkpoint.
+        let is_cut = |node| rig.disks[&node].log.stored()[0].positions.start > 1;
+        rig.until("cut", |_| (1..=3).all(is_cut)).await;
         if is_changing {
             [2, 3].iter().for_each(|node| rig.disks[node].log.set_hung(true));
             rig.set_target(&[1, 2, 3, 4]);
