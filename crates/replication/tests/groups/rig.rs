@@ -196,6 +196,8 @@ impl Rig {
     /// `is_changing`, only node 1 has logged that node 4 joins, so no probation ends before a commit.
     pub async fn after_outage(empty: u32, is_changing: bool) -> Self {
         let mut rig = Self::found(4).await;
+        // A leader that has applied ahead of its own disk saves no checkpoint.
+        pass(0.1).await;
         rig.checkpoint().await;
         rig.write(1).await;
         rig.settle().await;
