@@ -23,6 +23,8 @@ left rows behind for 2 s. Gateways hear of it with the news. Nothing is logged, 
 | Rows saved and not yet in the views | 2.3 million | 0.3 million |
 | Rows a second that the views took | 97,000 | 84,000 |
 
+The chosen version, in a development build that was offered four times its rate for 45 s, had a median of 2 to 4 s and a worst of 5.2 s. Neither run checked the views at its end.
+
 The aim of 3 s is missed. A dashboard lacks two epochs, and the costs of single epochs vary twofold. Floods of keyed tables are not held.
 
 ## More reads than a node can answer

@@ -56,6 +56,16 @@ A replica that was emptied, or gave up a damaged end of its log, has `may_lack_e
 | `recover` | As for any witness | It is still needed if most of a group is gone. |
 | A node of 0.4.0 | Nothing is handed on until format 6 is in force. | It is refused with `55000`. |
 
+## Result
+
+Single runs of an optimized build, each cluster on two cores. The figure is the worst staleness of any dashboard. No answer was wrong.
+
+| event | 0.4.0 | with the switch on |
+|---|---|---|
+| Of three nodes one is lost, and another is restarted 20 s later | Stopped for good | 1.2 s |
+| Of six nodes one is paused for 30 s while another is down | 32.8 s | 2.2 s |
+| All six are killed, and one stays away | Stopped for good | It serves 5 s after the command is begun. |
+
 ## The switch
 
 Both are off unless a node has the variable `TIDEMARK_NEW_VOTING`, since they have had no independent test. The simulator's `--restarts` turns them on.
