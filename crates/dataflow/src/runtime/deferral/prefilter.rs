@@ -7,6 +7,7 @@
 use std::rc::Rc;
 
 use itertools::Itertools;
+use tidemark_base::Timestamp;
 
 use super::hot::HotKeys;
 use super::queue::Terms;
@@ -15,12 +16,16 @@ use crate::operators::aggregate::{Feeds, Kind as PartKind, Memory, Slot};
 use crate::plan::deferral::{Deferral, Kind};
 use crate::row::frame::{ExprId, Frame, Selection};
 use crate::row::grouper::{KeyId, Numbered};
+use crate::row::limits::DeferralPolicy;
 use crate::{Batch, take_rows};
 
 /// Stands in place of the stripe of a row that must not wait.
 pub(super) const PROMPT: u8 = super::STRIPES as u8;
 /// Groups that are seldom met are forgotten when their number has doubled, and grown by this much.
+/// That waits for a cycle of the queue, in which the busy ones show themselves...
 const SPARE_GROUPS: usize = 8 << 10;
+/// ...unless they take one part in this many of what the queue may.
+const QUEUE_BYTES_DIVISOR: u64 = 4;
 
 pub(super) struct Prefilter {
     pub terms: Terms,
@@ -31,6 +36,8 @@ pub(super) struct Prefilter {
     pub hot: HotKeys,
     watched: Vec<Watched>,
     max_groups: usize,
+    /// When it began to count its groups' rows.
+    since: Timestamp,
 }
 
 /// One aggregate's groups.
@@ -60,7 +67,7 @@ struct News {
 }
 
 impl Prefilter {
-    pub fn new(deferral: &Deferral, terms: &Terms) -> Self {
+    pub fn new(deferral: &Deferral, terms: &Terms, now: Timestamp) -> Self {
         let (combine, mut memory) = (&deferral.combine, Memory::default());
         let mut number =
             |exprs: &[ExprId]| memory.numbering.key(exprs, &combine.program.types_of(exprs));
@@ -101,6 +108,7 @@ impl Prefilter {
             hot: HotKeys::default(),
             watched,
             max_groups: SPARE_GROUPS,
+            since: now,
         }
     }
 
@@ -125,9 +133,11 @@ impl Prefilter {
         }
     }
 
-    pub fn start_epoch(&mut self, deferral: &Deferral) {
-        if self.groups() > self.max_groups {
-            self.forget_rare_groups(deferral);
+    pub fn start_epoch(&mut self, deferral: &Deferral, policy: &DeferralPolicy, now: Timestamp) {
+        let is_large = || self.size_bytes() as u64 > policy.bytes / QUEUE_BYTES_DIVISOR;
+        if self.groups() > self.max_groups && (now.since(self.since) >= policy.cycle || is_large())
+        {
+            self.forget_rare_groups(deferral, now);
         }
         self.hot.start_epoch();
     }
@@ -137,8 +147,8 @@ impl Prefilter {
     }
 
     /// Late rows and past time buckets leave groups that are not met again.
-    fn forget_rare_groups(&mut self, deferral: &Deferral) {
-        let mut kept = Self::new(deferral, &self.terms);
+    fn forget_rare_groups(&mut self, deferral: &Deferral, now: Timestamp) {
+        let mut kept = Self::new(deferral, &self.terms, now);
         for (old, new) in self.watched.iter().zip(&mut kept.watched) {
             let busy =
                 (0..).zip(&old.rows).filter(|(_, rows)| **rows > 1).map(|it| it.0).collect_vec();

@@ -19,6 +19,7 @@ use crate::operators::top::Offers;
 use crate::plan::deferral::{Deferral, Kind, Target};
 use crate::row::batch::scattered;
 use crate::row::frame::{ExprId, Frame, Selection};
+use crate::row::limits::DeferralPolicy;
 use crate::row::limits::STRIPES;
 use crate::row::mail::Outbox;
 use crate::row::order::place_by_number;
@@ -92,7 +93,8 @@ pub(super) struct Sorter {
     spent: Duration,
     deferral: Arc<Deferral>,
     partitions: u32,
-    is_selective: bool,
+    policy: DeferralPolicy,
+    now: Timestamp,
     expiring: Option<Expiry>,
     plan: Intent,
     prefilter: Option<Prefilter>,
@@ -148,7 +150,8 @@ impl Sorter {
         Self {
             deferral: Arc::clone(deferral),
             partitions: step.partitions,
-            is_selective: step.duties.limits.deferral.is_selective,
+            policy: step.duties.limits.deferral.clone(),
+            now: step.now,
             expiring: Expiry::of(&deferral.stream, soon),
             plan,
             prefilter,
@@ -214,11 +217,11 @@ impl Sorter {
             self.has_declined = true;
             return;
         };
-        let Self { deferral, .. } = self;
+        let Self { deferral, policy, now, .. } = self;
         let known = self.prefilter.take().filter(|it| it.terms == terms);
         let prefilter =
-            self.prefilter.insert(known.unwrap_or_else(|| Prefilter::new(deferral, &terms)));
-        prefilter.start_epoch(deferral);
+            self.prefilter.insert(known.unwrap_or_else(|| Prefilter::new(deferral, &terms, *now)));
+        prefilter.start_epoch(deferral, policy, *now);
         self.started = Some(Started {
             least_time: terms.time.map_or(i64::MIN, |column| least_usual(&rows.columns[column])),
             batches: Vec::new(),
@@ -234,7 +237,7 @@ impl Sorter {
         let (left_out, mut able): (Vec<&Target>, Vec<&Target>) = targets
             .iter()
             .filter(|it| {
-                it.key.as_ref() == Some(key) && (!self.is_selective || self.pays(it, frame))
+                it.key.as_ref() == Some(key) && (!self.policy.is_selective || self.pays(it, frame))
             })
             .partition(|it| excluded.contains(&it.state));
         able.retain(|it| !excluded.contains(&self.deferral.source_of(it).state));
@@ -293,7 +296,7 @@ impl Sorter {
         let are_hot = prefilter.hot.find(prefilter.terms.owed.len());
         for (stripe, is_hot) in started.stripes.iter_mut().zip(are_hot) {
             *stripe = select_unpredictable(
-                is_hot & self.is_selective & (*stripe != PROMPT),
+                is_hot & self.policy.is_selective & (*stripe != PROMPT),
                 HOT,
                 *stripe,
             );
