@@ -21,6 +21,7 @@ mod keyed;
 mod late_writes;
 mod leaps;
 mod memory;
+mod merging;
 mod migrations;
 mod old_folder;
 mod paces;

@@ -17,7 +17,7 @@ use crate::compute::Dataflow;
 use crate::corrections::Expirer;
 use crate::readable::ReadableStreams;
 use crate::replicas::{Machine, Replica, Replicas};
-use crate::shipping;
+use crate::{merging, shipping};
 
 const MAINTAIN_EVERY: Duration = Duration::from_millis(500);
 const MAINTAIN_WHEN_FULL_EVERY: Duration = Duration::from_millis(100);
@@ -41,6 +41,7 @@ pub(crate) async fn run(
     let [for_regions, for_state] =
         [(); 2].map(|()| Crew::new(cluster.clone(), expirer.clone(), reserve.clone(), workers));
     shipping::serve(&cluster, replicas.clone());
+    tokio::spawn(merging::run(cluster.clone(), replicas.clone()));
     let (mut updates, mut maintained, mut last_epoch) = (cluster.known(), Instant::now(), None);
     let (mut regions_visited, mut least_tail_bytes) = (Instant::now(), 0);
     loop {
@@ -213,6 +214,7 @@ fn maintain(
         }
         Machine::State(id, store) => {
             let oldest = horizon.and_then(|horizon| horizon.versions.get(id.index()));
+            merging::note_role(cluster, *id, store);
             if cluster.host().is_short_of_space() {
                 store.hasten_checkpoint();
             }

@@ -7,8 +7,11 @@
 //! - A *tier* merge takes the top merged layers once they outweigh the one below several times, so
 //!   a cold entry is rewritten about once each time its arrangement quadruples. These can be long,
 //!   so they share a quota of work for each call, the smallest first.
-//! - Before a checkpoint, the merged layers that are not yet on disk become one. It then writes each
+//! - So does one of layers that have cost their readers as much as merging them would. A stack that is
+//!   read much and seldom changes, such as a dimension, ends as one layer.
+//! - Before a checkpoint, the small merged layers that are not yet on disk become one. It then writes each
 //!   key once, and leaves no small layer on disk for the next tier merge to rewrite.
+//! - A follower may leave all this to its leader, and [adopt](crate::adoption) the results.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +26,7 @@ use crate::merge::Merge;
 use crate::version::Version;
 
 /// A stack is sieved when it has this many layers from the log.
-pub const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
+const SIEVE_LAYERS: usize = if cfg!(test) { 3 } else { 8 };
 /// Transient layers wait if they are this large on average. Smaller ones cost less to merge than
 /// to read one by one.
 const MIN_TRANSIENT_BYTES: u64 = if cfg!(test) { 200 } else { 16 << 10 };
@@ -31,9 +34,17 @@ const MIN_TRANSIENT_BYTES: u64 = if cfg!(test) { 200 } else { 16 << 10 };
 const MAX_TRANSIENT_LAYERS: usize = if cfg!(test) { 16 } else { 256 };
 /// A layer is merged when those above it have this many times its entries.
 const TIER_RATIO: u64 = 3;
+/// From this size on it waits longer, unless it is the lowest, whose dead entries take the most room.
+const WIDE_TIERS_FROM_BYTES: u64 = if cfg!(test) { 1000 } else { 256 << 10 };
+const WIDE_TIER_RATIO: u64 = 7;
 /// Layers that come to less than this together are always merged, so every sieve may rewrite this
 /// much, however little has changed.
 const SMALL_BYTES: u64 = if cfg!(test) { 200 } else { 8 << 10 };
+/// Merging an entry costs as much as seeking this many keys in one layer more.
+const TOLL_PER_ENTRY: u64 = 4;
+/// A follower merges a smaller stack by itself, and any stack once so many of its layers wait.
+const MIN_ADOPTED_BYTES: u64 = if cfg!(test) { 500 } else { 256 << 10 };
+const MAX_WAITING_LAYERS: usize = if cfg!(test) { 12 } else { 48 };
 /// A call's quota for tier merges: a base, and this much for each byte that came from the log.
 const BASE_QUOTA_BYTES: usize = if cfg!(test) { 500 } else { 16 << 20 };
 const QUOTA_PER_LOGGED_BYTE: usize = 12;
@@ -49,22 +60,47 @@ pub struct Site<'a> {
     pub ledger: &'a Mutex<Ledger>,
     pub files: &'a mut Files,
     pub budget: &'a Budget,
+    /// Whether another replica is merging the large stacks for this one.
+    pub is_following: bool,
+}
+
+/// Which stacks are sieved.
+#[derive(Clone, Copy)]
+pub enum Sieve {
+    /// Those that have gathered enough layers from the log.
+    Routine,
+    All,
 }
 
 impl Site<'_> {
-    /// Sieves every stack that has at least `min_layers` from the log.
-    pub fn sieve(&mut self, min_layers: usize) -> Result<()> {
+    pub fn sieve(&mut self, which: Sieve) -> Result<()> {
         let (since, version) = self.ledger.lock().committed();
         for (&arrangement, stack) in &version.stacks {
             let merged = count_merged(stack);
             if should_wait(&stack[merged..]) {
                 self.drop_transients(arrangement)?;
-            } else if stack.len() - merged >= min_layers {
-                let mut merge = Merge::new(arrangement, since, stack, merged..stack.len() - 1)?;
+            } else if stack.len() - merged >= self.layers_to_sieve(stack, which) {
+                let mut merge =
+                    Merge::new(arrangement, since, stack, merged..stack.len() - 1, self)?;
                 self.advance(&mut merge, &mut { usize::MAX })?;
             }
         }
         Ok(())
+    }
+
+    /// A follower waits for its leader's sieve, unless the stack is read here.
+    fn layers_to_sieve(&self, stack: &[Arc<Layer>], which: Sieve) -> usize {
+        let is_unread = || stack.get(count_merged(stack)).is_some_and(|oldest| oldest.toll() == 0);
+        match which {
+            Sieve::Routine if self.leaves(stack) && is_unread() => MAX_WAITING_LAYERS,
+            Sieve::Routine => SIEVE_LAYERS,
+            Sieve::All => 2,
+        }
+    }
+
+    /// Whether a stack's merged layers are left to the leader.
+    fn leaves(&self, stack: &[Arc<Layer>]) -> bool {
+        self.is_following && count_merged(stack) < MAX_WAITING_LAYERS && is_left_to_leader(stack)
     }
 
     /// Takes out a stack's oldest layers from the log, for as long as they hold no live value.
@@ -79,7 +115,7 @@ impl Site<'_> {
             }
             let is_crowded = waiting > MAX_TRANSIENT_LAYERS;
             let count = if is_crowded { waiting / 2 } else { SIEVE_LAYERS };
-            let mut merge = Merge::new(arrangement, since, stack, merged..merged + count)?;
+            let mut merge = Merge::new(arrangement, since, stack, merged..merged + count, self)?;
             if !is_crowded && !merge.pass_dead_values()? {
                 return Ok(());
             }
@@ -102,12 +138,12 @@ impl Compaction {
     pub fn merge_tiers(&mut self, site: &mut Site, logged_bytes: usize) -> Result<()> {
         let (since, version) = site.ledger.lock().committed();
         self.running.retain(|merge| version.locate(merge.arrangement, &merge.inputs).is_some());
-        for (&arrangement, stack) in &version.stacks {
+        for (&arrangement, stack) in version.stacks.iter().filter(|it| !site.leaves(it.1)) {
             let free = self.free_layers(&version, arrangement);
             if let Some(start) =
                 free.clone().find(|&start| is_due(&stack[start..free.end], start == 0))
             {
-                self.running.push(Merge::new(arrangement, since, stack, start..free.end)?);
+                self.running.push(Merge::new(arrangement, since, stack, start..free.end, site)?);
             }
         }
         self.running.sort_by_cached_key(|merge| std::cmp::Reverse(merge.input_bytes()));
@@ -121,15 +157,19 @@ impl Compaction {
         Ok(())
     }
 
-    /// Makes one layer of each stack's top merged layers that are only in memory.
+    /// Makes one layer of each stack's small merged layers that are only in memory.
     pub fn merge_unsaved(&self, site: &mut Site) -> Result<()> {
-        site.sieve(2)?;
+        site.sieve(Sieve::All)?;
         let (since, version) = site.ledger.lock().committed();
         for (&arrangement, stack) in &version.stacks {
             let free = self.free_layers(&version, arrangement);
-            let unsaved = stack[free.clone()].iter().rev().take_while(|it| it.extent().is_none());
-            if let count @ 2.. = unsaved.count() {
-                let mut merge = Merge::new(arrangement, since, stack, free.end - count..free.end)?;
+            let unsaved = stack[free.clone()].iter().rev();
+            let unsaved = unsaved.take_while(|it| it.extent().is_none() && !it.needs_own_file());
+            if let count @ 2.. = unsaved.count()
+                && !site.leaves(stack)
+            {
+                let mut merge =
+                    Merge::new(arrangement, since, stack, free.end - count..free.end, site)?;
                 site.advance(&mut merge, &mut { usize::MAX })?;
             }
         }
@@ -146,8 +186,14 @@ impl Compaction {
     }
 }
 
-fn count_merged(stack: &[Arc<Layer>]) -> usize {
+pub fn count_merged(stack: &[Arc<Layer>]) -> usize {
     stack.partition_point(|layer| layer.origin == Origin::Merge)
+}
+
+/// Whether a follower does better to adopt this stack's merges than to repeat them.
+pub fn is_left_to_leader(stack: &[Arc<Layer>]) -> bool {
+    stack.iter().map(|layer| layer.bytes).sum::<u64>() >= MIN_ADOPTED_BYTES
+        && stack.iter().all(|layer| layer.origin != Origin::Transient)
 }
 
 /// Whether these layers from the log should be left until their values are deleted.
@@ -161,8 +207,11 @@ fn should_wait(layers: &[Arc<Layer>]) -> bool {
 fn is_due(layers: &[Arc<Layer>], is_bottom: bool) -> bool {
     let [lowest, above @ ..] = layers else { return false };
     let sum = |of: fn(&Layer) -> u64| above.iter().map(|layer| of(layer)).sum::<u64>();
+    let is_wide = !is_bottom && lowest.bytes >= WIDE_TIERS_FROM_BYTES;
+    let ratio = if is_wide { WIDE_TIER_RATIO } else { TIER_RATIO };
     !above.is_empty()
-        && (sum(Layer::entries) >= TIER_RATIO * lowest.entries()
+        && (sum(Layer::entries) >= ratio * lowest.entries()
             || sum(|layer| layer.bytes) + lowest.bytes < SMALL_BYTES
+            || sum(Layer::toll) >= TOLL_PER_ENTRY * (sum(Layer::entries) + lowest.entries())
             || (is_bottom && 2 * sum(Layer::deletes) >= lowest.entries()))
 }

@@ -1,13 +1,11 @@
 //! How versions differ.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Result};
 
 use crate::heads::Heads;
-use crate::layer::Layer;
-use crate::version::Version;
+use crate::version::{Version, has};
 use crate::{KeyRange, Next, Run, RunBuilder, StateRead, incoming};
 
 /// Versions are compared in pieces of about this size.
@@ -24,7 +22,6 @@ pub fn changed_keys(
     let (old, new) = (base.stack(arrangement), version.stack(arrangement));
     let is_gone = version.stack(incoming(arrangement)).is_empty();
     let promoted = if is_gone { base.stack(incoming(arrangement)) } else { &[] };
-    let has = |stack: &[Arc<Layer>], layer| stack.iter().any(|other| Arc::ptr_eq(other, layer));
     // An attempt puts one layer on top. Once that is merged, any layer but the shared ones may tell.
     let candidates = match new.last() {
         Some(top) if top.is_from_log() => vec![top],

@@ -24,6 +24,7 @@ use tidemark_base::machine::{KnownFile, LogFile, Logged};
 use tidemark_base::room::Room;
 use tidemark_base::{Budget, Result, Set, env};
 
+use crate::coldness::Coldness;
 use crate::run::malformed;
 
 const EXTENSION: &str = "runs";
@@ -63,6 +64,7 @@ pub struct DataFile {
     opened_at: Instant,
     paced: Arc<PacedFile>,
     bytes: AtomicU64,
+    coldness: Coldness,
 }
 
 impl DataFile {
@@ -72,6 +74,11 @@ impl DataFile {
 
     pub fn age(&self) -> Duration {
         self.opened_at.elapsed()
+    }
+
+    /// Whether its reads have lately had to wait for the disk.
+    pub fn is_cold(&self) -> bool {
+        self.coldness.is_cold()
     }
 
     /// Makes a finished file's contents durable.
@@ -148,9 +155,21 @@ impl Extent {
 
     pub fn read(&self, offset: u64, bytes: usize) -> Result<Bytes> {
         let mut buffer = vec![0; bytes];
-        let read = || self.file.paced.file.read_exact_at(&mut buffer, self.offset + offset);
-        let read = tidemark_base::waits::read(tidemark_base::waits::patience_for(bytes), read);
-        read.map(|()| buffer.into()).map_err(|error| read_error(&self.file.path, error))
+        self.read_into(offset, &mut buffer).map(|()| buffer.into())
+    }
+
+    pub fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let began = Instant::now();
+        let patience = tidemark_base::waits::patience_for(buffer.len());
+        let read = || self.file.paced.file.read_exact_at(buffer, self.offset + offset);
+        let read = tidemark_base::waits::read(patience, read);
+        self.file.coldness.note(buffer.len(), began.elapsed());
+        read.map_err(|error| read_error(&self.file.path, error))
+    }
+
+    /// Has the kernel start to read a range, and does not wait for it.
+    pub fn announce(&self, offset: u64, bytes: usize) {
+        self.file.coldness.announce(&self.file.paced.file, self.offset + offset, bytes);
     }
 }
 
@@ -269,7 +288,8 @@ impl Files {
         let (metadata, paced) = (file.metadata()?, PacedFile::new(file, &self.unsynced));
         let paced = if is_link { share(paced, &metadata) } else { Arc::new(paced) };
         let (path, bytes) = (name.path(&self.dir, is_link), metadata.len().into());
-        let file = DataFile { name, path, is_link, opened_at: Instant::now(), paced, bytes };
+        let (opened_at, coldness) = (Instant::now(), Coldness::default());
+        let file = DataFile { name, path, is_link, opened_at, paced, bytes, coldness };
         Ok(self.files.entry(name).or_default().push_mut(Arc::new(file)).clone())
     }
 }

@@ -12,7 +12,7 @@ use crate::run::{Cursor, is_exact};
 
 pub struct Heads {
     /// Newest first.
-    cursors: Vec<Cursor<Arc<Layer>>>,
+    cursors: Vec<Cursor<Layer>>,
     /// The cursors that are at the least key, newest first.
     least: Vec<usize>,
     /// The others that are not at their end, descending by key and then oldest first. While the same
@@ -40,7 +40,7 @@ impl Heads {
     }
 
     /// The cursor that holds the current key's newest entry.
-    pub fn winner(&mut self) -> &mut Cursor<Arc<Layer>> {
+    pub fn winner(&mut self) -> &mut Cursor<Layer> {
         &mut self.cursors[self.least[0]]
     }
 
@@ -142,7 +142,7 @@ impl Heads {
 
     /// The cursor whose whole block starts here, if no other layer has a key inside it.
     #[inline]
-    pub fn lone_block(&self) -> Option<&Cursor<Arc<Layer>>> {
+    pub fn lone_block(&self) -> Option<&Cursor<Layer>> {
         let &[cursor] = &self.least[..] else { return None };
         let cursor = &self.cursors[cursor];
         let (_, [_, last]) = cursor.whole_block()?;

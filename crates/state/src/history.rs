@@ -149,6 +149,23 @@ impl History {
         Some(path)
     }
 
+    /// Gives `visit` one stack as the steps have it at each version.
+    pub fn trace(&self, arrangement: ArrangementId, mut visit: impl FnMut(Attempt, &[Arc<Layer>])) {
+        let mut stack = Vec::new();
+        for (at, step) in &self.steps {
+            if step.is_whole {
+                stack.clear();
+            }
+            for (_, edit) in step.edits.iter().filter(|(id, _)| *id == arrangement) {
+                match edit {
+                    Edit::Push(layer) => stack.push(layer.clone()),
+                    Edit::Set(all) => stack = all.to_vec(),
+                }
+            }
+            visit(*at, &stack);
+        }
+    }
+
     /// Starts at the version that was current at `oldest`, and returns the steps that have gone.
     /// It starts with the `real` form of that version unless more of it would have to be written.
     pub fn start_at(&mut self, oldest: Attempt, real: Option<&Arc<Version>>) -> Steps {

@@ -35,6 +35,10 @@ impl Changes {
         self.dropped.splice(..0, IN_USE);
     }
 
+    pub(crate) fn promotes(&self) -> bool {
+        self.dropped.starts_with(&IN_USE)
+    }
+
     pub(crate) fn drop_from<T>(&self, arrangements: &mut BTreeMap<ArrangementId, T>) {
         let rest = self.dropped.strip_prefix(&IN_USE).inspect(|_| promote(arrangements));
         let dropped = rest.unwrap_or(&self.dropped);

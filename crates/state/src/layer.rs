@@ -5,17 +5,19 @@
 //! them but their places.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidemark_base::machine::Logged;
-use tidemark_base::{Budget, Reservation, Result, codec};
+use tidemark_base::{Attempt, Budget, Reservation, Result, codec, env};
 
 use crate::files::{DataFile, Extent, Files, PIECE_BYTES, is_worth_linking};
+use crate::filters::{Filters, Pieces, Sums};
 use crate::run::{
-    BLOCK_BYTES, Contents, Fingerprint, Index, MIN_PAGE_BYTES, Pages, Run, Section, Source, Totals,
+    BLOCK_BYTES, Contents, Cursor, Fingerprint, Index, MIN_PAGE_BYTES, Pages, Run, Source, Totals,
     filter,
 };
 use crate::spill::has_room;
@@ -23,6 +25,9 @@ use crate::stems::{Stem, StemFilter};
 
 /// An index takes about this many times its stored size while it is read.
 const INDEX_GROWTH: usize = 4;
+const MAX_SHARING_BYTES: u64 = if cfg!(test) { 1500 } else { 4 << 20 };
+/// Each round of upkeep takes one part in this many off a layer's heat.
+const COOLING_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -34,13 +39,40 @@ pub enum Origin {
     Transient,
 }
 
+/// It is random, and stays the same on every replica that [adopts](crate::adoption) the layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerName(u64, u64);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: LayerName,
+    /// The newest attempt that it was made of. Formats 1 to 5 did not save that.
+    pub newest: Option<Attempt>,
+}
+
+impl Identity {
+    pub fn new(newest: Option<Attempt>) -> Self {
+        Self { name: LayerName(env::random(), env::random()), newest }
+    }
+
+    /// No replica offers a layer from the log, so it needs no name of its own.
+    pub fn logged(attempt: Attempt) -> Self {
+        Self { name: LayerName(0, 0), newest: Some(attempt) }
+    }
+}
+
 pub struct Layer {
     pub origin: Origin,
+    pub identity: Identity,
     pub bytes: u64,
     /// Formats 1 to 3 saved none, and a merge's own file needs none.
     pub fingerprint: Option<Fingerprint>,
     shape: OnceLock<Shape>,
     place: RwLock<Place>,
+    /// See [`crate::cache`].
+    heat: AtomicU64,
+    /// See [`Self::toll`].
+    toll: AtomicU64,
 }
 
 struct Shape {
@@ -57,6 +89,8 @@ struct Place {
     logged: Option<Logged>,
     /// A part of `memory`, a copy that outlives it, or nothing if even that was too much.
     filters: Option<Bytes>,
+    /// What a look-up has left in their place.
+    sums: Option<Arc<Sums>>,
     index: Option<Contents>,
     stems: Option<Arc<StemFilter>>,
     charge: Reservation,
@@ -65,7 +99,7 @@ struct Place {
 impl Layer {
     pub fn in_memory(
         run: &Run,
-        origin: Origin,
+        (origin, identity): (Origin, Identity),
         logged: Option<Logged>,
         budget: &Budget,
     ) -> Arc<Self> {
@@ -78,8 +112,10 @@ impl Layer {
         let (filters, charge) = (Some(encoded.slice(offset as usize..)), budget.charge(0));
         let (memory, index) = (Some(encoded), Some(Contents::Whole(index)));
         let place =
-            Place { memory, disk: None, logged, filters, index, stems: None, charge }.into();
-        Self { origin, bytes, fingerprint, shape: Shape { totals, index_at }.into(), place }
+            Place { memory, disk: None, logged, filters, sums: None, index, stems: None, charge }
+                .into();
+        let shape = Shape { totals, index_at }.into();
+        Self { origin, identity, bytes, fingerprint, shape, place, heat: 0.into(), toll: 0.into() }
             .charged()
     }
 
@@ -87,7 +123,7 @@ impl Layer {
     pub fn unopened(
         extent: Extent,
         fingerprint: Option<Fingerprint>,
-        origin: Origin,
+        (origin, identity): (Origin, Identity),
         budget: &Budget,
     ) -> Arc<Self> {
         let (bytes, disk, charge) = (extent.bytes, Some(extent), budget.charge(0));
@@ -96,11 +132,14 @@ impl Layer {
             disk,
             logged: None,
             filters: None,
+            sums: None,
             index: None,
             stems: None,
             charge,
         };
-        Self { origin, bytes, fingerprint, shape: OnceLock::new(), place: place.into() }.charged()
+        let (shape, heat, toll) = Default::default();
+        Self { origin, identity, bytes, fingerprint, shape, place: place.into(), heat, toll }
+            .charged()
     }
 
     /// Reads its index if that has not been done, but not yet its filters.
@@ -110,7 +149,7 @@ impl Layer {
     }
 
     fn read_index(&self) -> Result<()> {
-        let read = |offset, bytes| self.read_unchecked(offset, bytes);
+        let read = |offset, bytes| self.read_bytes(offset, bytes);
         self.fingerprint.iter().try_for_each(|it| it.check(self.bytes, read))?;
         let index_at = Index::locate(self.bytes, read)?;
         let has_room = has_room_for(&index_at, self.place.read().charge.budget());
@@ -151,6 +190,31 @@ impl Layer {
         self.place.read().memory.is_some()
     }
 
+    pub fn memory(&self) -> Option<Bytes> {
+        self.place.read().memory.clone()
+    }
+
+    pub fn heat(&self) -> u64 {
+        self.heat.load(Relaxed)
+    }
+
+    pub fn warm(&self, heat: u64) {
+        self.heat.fetch_add(heat, Relaxed);
+    }
+
+    pub fn cool(&self) {
+        self.heat.fetch_sub(self.heat().div_ceil(COOLING_DIVISOR), Relaxed);
+    }
+
+    /// How many keys and ranges have been sought in it, whether or not it had them.
+    pub fn toll(&self) -> u64 {
+        self.toll.load(Relaxed)
+    }
+
+    pub fn add_toll(&self, count: usize) {
+        self.toll.fetch_add(count as u64, Relaxed);
+    }
+
     pub fn extent(&self) -> Option<Extent> {
         self.place.read().disk.clone()
     }
@@ -173,14 +237,31 @@ impl Layer {
         disk.is_none() && !logged.as_ref().is_some_and(|at| is_worth_linking(&at.file))
     }
 
+    /// Whether it is too large to share a file, which would keep its bytes after it has gone.
+    pub fn needs_own_file(&self) -> bool {
+        self.origin == Origin::Merge && self.bytes > MAX_SHARING_BYTES
+    }
+
     pub fn filters_in_memory(&self) -> Option<Bytes> {
         self.place.read().filters.clone()
     }
 
-    /// Its index, and its filters if they are in memory.
-    pub fn summaries(&self) -> (Contents, Option<Bytes>) {
-        let Place { index, filters, .. } = &*self.place.read();
-        (index.clone().expect("a layer is opened before it is read"), filters.clone())
+    /// Its index and its filters.
+    pub fn summaries(&self) -> Result<(Contents, Filters)> {
+        let (index, filters, sums) = {
+            let Place { index, filters, sums, .. } = &*self.place.read();
+            (index.clone(), filters.clone(), sums.clone())
+        };
+        let filters = match (filters, sums) {
+            (Some(filters), _) => Filters::InMemory(filters),
+            (None, Some(sums)) => Filters::OnDisk(Pieces::new(sums)),
+            (None, None) => {
+                let sums = Arc::new(Sums::read(self, &self.shape().totals)?);
+                self.change_place(|place| place.sums = Some(sums.clone()));
+                Filters::OnDisk(Pieces::new(sums))
+            }
+        };
+        Ok((index.expect("a layer is opened before it is read"), filters))
     }
 
     /// Its filter of such stems, which may not be whole yet.
@@ -203,9 +284,14 @@ impl Layer {
         self.shape().totals.filters_extent().1
     }
 
+    pub fn lacks_summaries(&self) -> bool {
+        let Place { filters, index, .. } = &*self.place.read();
+        filters.is_none() || matches!(index, Some(Contents::Paged(_)))
+    }
+
     /// Brings its index into memory, and then its filters, as far as there is room.
     pub fn load_summaries(&self, budget: &Budget) -> Result<()> {
-        let read = |offset, bytes| self.read_unchecked(offset, bytes);
+        let read = |offset, bytes| self.read_bytes(offset, bytes);
         if self.is_paged() && has_room_for(&self.shape().index_at, budget) {
             let index = Index::read(self.shape().index_at.clone(), read)?;
             self.change_place(|place| place.index = Some(Contents::Whole(index.into())));
@@ -219,12 +305,38 @@ impl Layer {
         Ok(())
     }
 
-    /// Appends the run to a file, which becomes its place on disk.
+    /// Reads all of a run that is open, and checks its blocks and filters.
+    pub fn check(self: &Arc<Self>) -> Result<()> {
+        let mut cursor = Cursor::new(self.clone())?;
+        while cursor.block().is_some() {
+            cursor.stored_block()?;
+            cursor.skip_block()?;
+        }
+        Sums::read(&**self, &self.shape().totals).map(drop)
+    }
+
+    /// Brings a run that is on disk into memory, and checks all of it.
+    pub fn load(&self) -> Result<()> {
+        let _room = self.place.read().charge.budget().charge(self.bytes as usize);
+        let run = Run::decode(self.read_bytes(0, self.bytes as usize)?, false)?;
+        let read = |offset, bytes| run.read_bytes(offset, bytes);
+        self.fingerprint.iter().try_for_each(|it| it.check(self.bytes, read))?;
+        run.check()?;
+        self.change_place(|place| {
+            place.filters =
+                Some(run.encoded().slice(self.shape().totals.filters_extent().0 as usize..));
+            place.index = Some(Contents::Whole(run.index().clone()));
+            place.memory = Some(run.encoded().clone());
+        });
+        Ok(())
+    }
+
+    /// Appends the run to the file in `slot` or to one of its own, which becomes its place on disk.
     pub fn write_to(&self, files: &mut Files, slot: &mut Option<Arc<DataFile>>) -> Result<Extent> {
-        let mut whole = None;
+        let (mut whole, mut own) = (None, None);
+        let slot = if self.needs_own_file() { &mut own } else { slot };
         for offset in (0..self.bytes).step_by(PIECE_BYTES as usize) {
-            let piece =
-                self.read_unchecked(offset, PIECE_BYTES.min(self.bytes - offset) as usize)?;
+            let piece = self.read_bytes(offset, PIECE_BYTES.min(self.bytes - offset) as usize)?;
             let piece = files.append(slot, &piece)?;
             whole.get_or_insert(Extent { bytes: self.bytes, ..piece });
         }
@@ -250,7 +362,7 @@ impl Layer {
     /// Leaves the index of a run that has been evicted on disk, if that frees anything.
     pub fn evict_index(&self) -> Result<()> {
         if self.shape.get().is_some_and(|it| is_pageable(&it.index_at)) && !self.is_paged() {
-            let read = |offset, bytes| self.read_unchecked(offset, bytes);
+            let read = |offset, bytes| self.read_bytes(offset, bytes);
             let pages = Pages::read(self.shape().index_at.clone(), read)?;
             self.change_place(|place| place.index = Some(Contents::Paged(pages.into())));
         }
@@ -282,28 +394,8 @@ impl Layer {
             None => 0,
         };
         let index_bytes = index_bytes + place.stems.as_ref().map_or(0, |it| it.size_bytes);
+        let index_bytes = index_bytes + place.sums.as_ref().map_or(0, |it| it.heap_bytes());
         place.charge.resize(size_of::<Self>() + size_of::<Index>() + index_bytes + held_bytes);
-    }
-
-    fn read_unchecked(&self, offset: u64, bytes: usize) -> Result<Bytes> {
-        self.read_checking(offset, bytes, |_| Ok(()))
-    }
-
-    /// Only what comes from the disk is checked. Memory was, when it arrived.
-    fn read_checking(
-        &self,
-        offset: u64,
-        bytes: usize,
-        check: impl FnOnce(&[u8]) -> Result<()>,
-    ) -> Result<Bytes> {
-        let extent = match &*self.place.read() {
-            Place { memory: Some(memory), .. } => {
-                return Ok(memory.slice(offset as usize..offset as usize + bytes));
-            }
-            Place { disk, .. } => disk.clone().expect("a layer has a place"),
-        };
-        let stored = extent.read(offset, bytes)?;
-        check(&stored).map(|()| stored)
     }
 }
 
@@ -315,16 +407,24 @@ fn has_room_for(index_at: &Range<u64>, budget: &Budget) -> bool {
     has_room(budget, (index_at.end - index_at.start) as usize * INDEX_GROWTH)
 }
 
-impl Source for Arc<Layer> {
+impl Source for Layer {
     fn contents(&self) -> Contents {
         self.place.read().index.clone().expect("a layer is opened before it is read")
     }
 
-    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
-        self.read_unchecked(offset, bytes)
+    fn bytes(&self) -> u64 {
+        self.bytes
     }
 
-    fn read(&self, offset: u64, section: Section) -> Result<Bytes> {
-        self.read_checking(offset, section.stored_bytes as usize, |stored| section.check(stored))
+    fn slice(&self, at: Range<u64>) -> Option<Bytes> {
+        Some(self.place.read().memory.as_ref()?.slice(at.start as usize..at.end as usize))
+    }
+
+    fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.extent().expect("a layer that has left memory is on disk").read_into(offset, buffer)
+    }
+
+    fn note_seek(&self) {
+        self.heat.fetch_add(1, Relaxed);
     }
 }

@@ -12,15 +12,15 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Attempt, Budget, Code, Position, Reservation, Result, Set};
+use tidemark_base::{ArrangementId, Attempt, Budget, Code, Position, Reservation, Result, Set};
 
 use crate::Staged;
 use crate::changes::{Chunk, Header, Received};
 use crate::history::{Effect, History, Step, Steps, replay};
-use crate::layer::{Layer, Origin};
+use crate::layer::{Identity, Layer, Origin};
 use crate::merge::Merge;
 use crate::spill::{LARGE_LAYER_BYTES, is_worth_evicting};
-use crate::version::{Version, too_old};
+use crate::version::{Stack, Version, has, too_old};
 
 /// A version keeps its internal arrangements while it is among this many newest, so that work that
 /// began at the current epoch can finish.
@@ -91,10 +91,12 @@ pub struct Ledger {
     effects: BTreeMap<Attempt, Effect>,
     /// No version is needed that had been replaced by this attempt.
     oldest: Attempt,
+    /// No later attempt has given an arrangement's id to [another](crate::incoming).
+    promoted_at: Attempt,
     /// The versions before this are shortcuts, and how many have had the chance to become one.
     shed: (Attempt, usize),
     /// The large layers that merges have replaced, each with the number of attempts by then.
-    replaced: VecDeque<(usize, Weak<Layer>)>,
+    replaced: VecDeque<(usize, ArrangementId, Weak<Layer>)>,
     chunks: Vec<Chunk>,
     chunks_charge: Reservation,
     /// Every layer, oldest first, including those that only a reader still holds.
@@ -126,6 +128,7 @@ impl Ledger {
             history: History::of(history),
             effects: BTreeMap::new(),
             oldest: Attempt(0),
+            promoted_at: progress.latest,
             shed: Default::default(),
             replaced: VecDeque::new(),
             chunks: chunks.into_iter().map(|bytes| Chunk { bytes, logged: None }).collect(),
@@ -229,7 +232,33 @@ impl Ledger {
     /// The large layers that have left the newest versions for history since the last call.
     pub fn take_replaced(&mut self) -> Vec<Arc<Layer>> {
         let count = self.replaced.partition_point(|it| it.0 + WHOLE_VERSIONS <= self.attempts);
-        self.replaced.drain(..count).filter_map(|(_, layer)| layer.upgrade()).collect()
+        let alive =
+            self.replaced.drain(..count).filter_map(|(_, id, it)| Some((id, it.upgrade()?)));
+        let replaced = Vec::from_iter(alive);
+        for (id, layer) in replaced.iter().filter(|(_, layer)| layer.needs_own_file()) {
+            self.bypass(*id, layer);
+        }
+        replaced.into_iter().map(|(_, layer)| layer).collect()
+    }
+
+    /// A shortcut saves its readers some layers, which is not worth keeping a very large one for.
+    fn bypass(&mut self, id: ArrangementId, layer: &Arc<Layer>) {
+        let (versions, newest) = (&mut self.versions, self.shed.0);
+        if versions.range(..newest).any(|(_, version)| has(version.stack(id), layer)) {
+            self.history.trace(id, |at, stack| {
+                let shortcut =
+                    versions.get_mut(&at).filter(|it| at < newest && has(it.stack(id), layer));
+                if let Some(shortcut) = shortcut.filter(|_| !stack.is_empty() && !has(stack, layer))
+                {
+                    Arc::make_mut(shortcut).stacks.insert(id, stack.into());
+                }
+            });
+        }
+    }
+
+    /// No version is needed that had been replaced by this attempt.
+    pub fn oldest(&self) -> Attempt {
+        self.oldest
     }
 
     pub fn committed(&self) -> (Attempt, Arc<Version>) {
@@ -318,6 +347,9 @@ impl Ledger {
         let Some(Received { changes, mut logged }) = changes else { return Staged::Incomplete };
         let mut version = Version::clone(&self.versions[&header.base]);
         changes.drop_from(&mut version.stacks);
+        if changes.promotes() {
+            self.promoted_at = header.attempt;
+        }
         let is_large =
             |id: &_| changes.runs.get(id).is_some_and(|run| run.encoded_bytes() >= MIN_SHED_BYTES);
         version.internal = changes.internal.iter().copied().filter(is_large).collect();
@@ -328,7 +360,8 @@ impl Ledger {
             if let Some(at) = at.as_ref().filter(|_| !version.internal.contains(arrangement)) {
                 at.file.wanted_bytes.fetch_add(run.encoded_bytes() as u64, Relaxed);
             }
-            let layer = Layer::in_memory(run, origin, at, &self.budget);
+            let layer =
+                Layer::in_memory(run, (origin, Identity::logged(header.attempt)), at, &self.budget);
             self.layers.push(Listing::new(&layer, self.attempts));
             layers.insert(*arrangement, layer.clone());
             version.push(*arrangement, layer);
@@ -341,17 +374,44 @@ impl Ledger {
 
     /// Puts a merge's result in place of its inputs, in the versions that have its shadows.
     pub fn install(&mut self, merge: &Merge, output: Option<Arc<Layer>>) {
-        self.layers.extend(output.as_ref().map(|it| Listing::new(it, self.attempts)));
-        let large = merge.inputs.iter().filter(|layer| layer.bytes >= LARGE_LAYER_BYTES);
-        self.replaced.extend(large.map(|layer| (self.attempts, Arc::downgrade(layer))));
-        for (_, version) in self.versions.range_mut(merge.since..) {
-            if let Some(start) = version.locate(merge.arrangement, &merge.inputs) {
-                Arc::make_mut(version).replace(
-                    merge.arrangement,
-                    start,
-                    merge.inputs.len(),
-                    output.clone(),
-                );
+        self.replace(merge.arrangement, merge.since, &merge.inputs, output.as_slice());
+    }
+
+    /// Puts another replica's merged layers, as of its version `at`, in place of all that a stack has up
+    /// to `frontier`, unless [that is unsafe](crate::adoption). Returns the stack as it was.
+    pub fn adopt(
+        &mut self,
+        arrangement: ArrangementId,
+        at: Attempt,
+        frontier: Attempt,
+        layers: &[Arc<Layer>],
+    ) -> Option<Stack> {
+        let (committed, version) = self.committed();
+        let is_due = (self.promoted_at..=committed).contains(&at);
+        let stack = version.stacks.get(&arrangement).filter(|_| is_due)?;
+        let is_covered = |it: &Arc<Layer>| it.identity.newest.is_some_and(|it| it <= frontier);
+        let (old, kept) = stack.split_at(stack.iter().rposition(is_covered)? + 1);
+        let changes = !old.iter().map(Arc::as_ptr).eq(layers.iter().map(Arc::as_ptr));
+        if changes && !layers.iter().any(|layer| has(kept, layer)) {
+            self.replace(arrangement, committed, old, layers);
+        }
+        Some(stack.clone())
+    }
+
+    fn replace(
+        &mut self,
+        id: ArrangementId,
+        since: Attempt,
+        old: &[Arc<Layer>],
+        new: &[Arc<Layer>],
+    ) {
+        let added = new.iter().filter(|layer| !has(old, layer));
+        self.layers.extend(added.map(|layer| Listing::new(layer, self.attempts)));
+        let large = old.iter().filter(|it| it.bytes >= LARGE_LAYER_BYTES && !has(new, it));
+        self.replaced.extend(large.map(|layer| (self.attempts, id, Arc::downgrade(layer))));
+        for (_, version) in self.versions.range_mut(since..) {
+            if let Some(start) = version.locate(id, old) {
+                Arc::make_mut(version).replace(id, start, old.len(), new);
             }
         }
     }

@@ -7,11 +7,15 @@
 //! their layers. [`Store::maintain`] merges layers, moves them to disk and saves checkpoints.
 //! Older versions rest on the runs as the log has them, so history is not written a second time.
 
+mod adoption;
+mod cache;
 mod changes;
 mod checkpoint;
+mod coldness;
 mod compaction;
 mod diff;
 mod files;
+mod filters;
 mod heads;
 mod history;
 mod incoming;
@@ -25,6 +29,7 @@ mod prefetch;
 mod probe;
 mod read;
 mod run;
+mod scout;
 mod scrub;
 mod search;
 mod sketch;
@@ -36,6 +41,7 @@ mod tests;
 mod version;
 mod writer;
 
+pub use adoption::{Adoption, Holdings, Loan, Offer, Question};
 pub use changes::{Changes, Staged, Staging};
 pub use diff::{Overrides, difference};
 pub use incoming::{INCOMING, incoming};

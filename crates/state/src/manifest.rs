@@ -9,7 +9,7 @@ use tidemark_base::{ArrangementId, Attempt, Budget, Map, Result, codec};
 
 use crate::files::{DataFile, Extent, FileName, Files};
 use crate::history::{Edit, Step, Steps, replay};
-use crate::layer::{Layer, Origin};
+use crate::layer::{Identity, Layer, Origin};
 use crate::ledger::{Image, Progress};
 use crate::run::{Fingerprint, malformed};
 use crate::version::distinct_layers;
@@ -24,6 +24,9 @@ struct Manifest {
     /// The files that are links to the log's.
     #[serde(default, deserialize_with = "tidemark_base::codec::since_4")]
     links: BTreeSet<FileName>,
+    /// Those of the newest versions' layers, by their places.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    identities: BTreeMap<usize, Identity>,
 }
 
 /// A [`Step`], with places among the manifest's layers.
@@ -52,6 +55,8 @@ struct Location {
 pub struct Saved {
     pub manifest: Bytes,
     pub files: BTreeMap<FileName, Arc<DataFile>>,
+    /// The later versions from which its history could start.
+    pub starts: Vec<Attempt>,
 }
 
 impl Saved {
@@ -67,11 +72,28 @@ impl Saved {
             Location { file, offset, bytes, fingerprint }
         };
         let chunks = chunks.into_iter().map(|extent| locate(extent, None)).collect();
+        let newest = image.versions.values().flat_map(|version| version.layers());
+        let identities = newest.map(|it| (places[&Arc::as_ptr(it)], it.identity)).collect();
         let layers = layers.into_iter().map(|(it, at)| (locate(at, it.fingerprint), it.origin));
         let layers = layers.collect();
         let links = files.values().filter(|file| file.is_link).map(|file| file.name).collect();
-        let manifest = Manifest { progress: image.progress, layers, versions, chunks, links };
-        Self { manifest: codec::encode(&manifest), files }
+        let manifest =
+            Manifest { progress: image.progress, layers, versions, chunks, links, identities };
+        Self { manifest: codec::encode(&manifest), files, starts: manifest.starts() }
+    }
+
+    /// The same checkpoint without the history before one of its [starts](Self::starts).
+    pub fn starting_at(mut self, start: Attempt) -> Result<Self> {
+        let mut manifest: Manifest = codec::decode(&self.manifest)?;
+        manifest.start_at(start).ok_or_else(|| malformed("a manifest is inconsistent"))?;
+        let names = manifest.file_names();
+        manifest.links.retain(|name| names.contains(name));
+        self.files.retain(|name, _| names.contains(name));
+        Ok(Self {
+            manifest: codec::encode(&manifest),
+            files: self.files,
+            starts: manifest.starts(),
+        })
     }
 
     /// Where its layers lie.
@@ -87,6 +109,30 @@ impl Saved {
 }
 
 impl Manifest {
+    fn starts(&self) -> Vec<Attempt> {
+        let later = self.versions.range(..=self.progress.committed).skip(1);
+        later.filter(|(_, outline)| outline.is_whole).map(|(at, _)| *at).collect()
+    }
+
+    fn start_at(&mut self, start: Attempt) -> Option<()> {
+        self.versions = self.versions.split_off(&start);
+        self.versions.get(&start).filter(|first| first.is_whole)?;
+        let (all, mut moved) = (std::mem::take(&mut self.layers), Map::default());
+        for Outline { stacks, pushed, .. } in self.versions.values_mut() {
+            let stacked = stacks.iter_mut().flat_map(|(_, places)| places);
+            for place in stacked.chain(pushed.iter_mut().map(|(_, place)| place)) {
+                let layer = *all.get(*place)?;
+                *place = *moved.entry(*place).or_insert_with(|| {
+                    self.layers.push(layer);
+                    self.layers.len() - 1
+                });
+            }
+        }
+        let identities = self.identities.iter().map(|(at, it)| Some((*moved.get(at)?, *it)));
+        self.identities = identities.collect::<Option<_>>()?;
+        Some(())
+    }
+
     fn file_names(&self) -> BTreeSet<FileName> {
         self.layers.iter().map(|(at, _)| at).chain(&self.chunks).map(|at| at.file).collect()
     }
@@ -125,11 +171,15 @@ pub fn load(sealed: Bytes, files: &mut Files, budget: &Budget) -> Result<(Image,
     let manifest: Manifest = codec::decode(&sealed)?;
     let adopt = |name| Ok((name, files.adopt(name, manifest.links.contains(&name))?));
     let files = manifest.file_names().into_iter().map(adopt).collect::<Result<_>>()?;
-    let (saved, progress) = (Saved { manifest: sealed, files }, manifest.progress);
-    let name = |(at, origin): (Location, _)| {
-        Ok(Layer::unopened(saved.extent(at)?, at.fingerprint, origin, budget))
+    let (saved, progress) =
+        (Saved { manifest: sealed, files, starts: manifest.starts() }, manifest.progress);
+    let name = |(place, (at, origin)): (usize, (Location, _))| {
+        let identity = manifest.identities.get(&place).copied();
+        let kind = (origin, identity.unwrap_or_else(|| Identity::new(None)));
+        Ok(Layer::unopened(saved.extent(at)?, at.fingerprint, kind, budget))
     };
-    let layers: Vec<_> = manifest.layers.into_iter().map(name).collect::<Result<_>>()?;
+    let layers: Vec<_> =
+        manifest.layers.into_iter().enumerate().map(name).collect::<Result<_>>()?;
     let read_chunk = |at: Location| {
         let sealed = saved.extent(at)?.read(0, at.bytes as usize)?;
         Ok(sealed.slice_ref(codec::unseal(&sealed)?))

@@ -9,19 +9,17 @@ use std::sync::Arc;
 
 use tidemark_base::{ArrangementId, Attempt, Budget, Result};
 
-use crate::RunBuilder;
+use crate::compaction::Site;
 use crate::files::Files;
 use crate::heads::Heads;
-use crate::layer::Layer;
+use crate::layer::{Identity, Layer};
 use crate::order::same;
+use crate::run::Cursor;
 use crate::run::filter::FilterKind;
-use crate::run::{BLOCK_BYTES, Cursor, Source};
 use crate::writer::RunWriter;
 
 /// The work of passing an entry, beside that of copying its bytes.
 const ENTRY_WORK_BYTES: usize = 32;
-/// A result starts with room for its inputs, up to this, so that a small one is not copied to grow.
-const FIRST_ROOM_BYTES: u64 = 64 << 10;
 
 pub struct Merge {
     pub arrangement: ArrangementId,
@@ -30,7 +28,7 @@ pub struct Merge {
     pub since: Attempt,
     heads: Heads,
     /// Oldest first. The one that shadowed the last key is asked first, and then the newer ones.
-    shadows: Vec<Cursor<Arc<Layer>>>,
+    shadows: Vec<Cursor<Layer>>,
     last_shadow: usize,
     /// No shadow has a key from here on whose head is less than this.
     next_shadow: u128,
@@ -46,6 +44,7 @@ impl Merge {
         since: Attempt,
         stack: &[Arc<Layer>],
         inputs: std::ops::Range<usize>,
+        site: &Site,
     ) -> Result<Self> {
         let shadows = stack[inputs.end..].iter().filter(|layer| layer.is_from_log());
         let input_bytes: u64 = stack[inputs.clone()].iter().map(|layer| layer.bytes).sum();
@@ -58,9 +57,7 @@ impl Merge {
             next_shadow: 0,
             drops_deletes: inputs.start == 0,
             inputs: stack[inputs].to_vec(),
-            output: RunWriter::new(RunBuilder::with_capacity(
-                input_bytes.min(FIRST_ROOM_BYTES) as usize
-            )),
+            output: RunWriter::new(input_bytes, site.files, site.budget),
         })
     }
 
@@ -101,15 +98,19 @@ impl Merge {
 
     /// The merged layer, unless nothing is left.
     pub fn finish(&mut self, files: &mut Files, budget: &Budget) -> Result<Option<Arc<Layer>>> {
-        std::mem::take(&mut self.output).finish(files, budget)
+        let identity = Identity::new(self.inputs.last().and_then(|layer| layer.identity.newest));
+        let output = std::mem::take(&mut self.output).finish(identity, files, budget)?;
+        // The look-ups that found their keys in the inputs will come here.
+        let heat = self.inputs.iter().map(|layer| layer.heat()).sum();
+        Ok(output.inspect(|layer| layer.warm(heat)))
     }
 
     /// Copies the next block as it is, if nothing in it can change. Returns its size.
     fn copy_block(&mut self) -> Result<Option<usize>> {
         let Some(cursor) = self.heads.lone_block() else { return Ok(None) };
-        let Some((block, bounds @ [first, last])) = cursor.whole_block() else { return Ok(None) };
-        // Small blocks are rewritten so that they fill up, and those of earlier formats to get new filters.
-        if block.raw_bytes() < BLOCK_BYTES / 2
+        let Some((block, [first, last])) = cursor.whole_block() else { return Ok(None) };
+        // Blocks of earlier formats are rewritten to get new filters.
+        if !self.output.builder.suits(block)
             || block.shape.filter != FilterKind::Mixed
             || (self.drops_deletes && block.shape.deletes > 0)
         {
@@ -120,12 +121,13 @@ impl Merge {
                 return Ok(None);
             }
         }
-        let stored = cursor.source().read_bytes(block.offset, block.stored_bytes())?;
-        block.shape.check(&stored)?;
-        let filter = match cursor.source().filters_in_memory() {
-            Some(filters) => filters.slice(block.filter()),
-            None => cursor.make_filter(block)?.into(),
+        let cursor = self.heads.winner();
+        let filter = match cursor.source().filters_in_memory().zip(cursor.filter_at()) {
+            Some((filters, at)) => filters.slice(at),
+            None => cursor.make_filter()?.into(),
         };
+        let stored = cursor.stored_block()?;
+        let (block, bounds) = cursor.whole_block().expect("it has not moved");
         self.output.builder.push_block((block.shape, bounds), &stored, &filter);
         self.heads.skip_block()?;
         Ok(Some(stored.len()))

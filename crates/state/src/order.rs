@@ -44,32 +44,45 @@ pub fn same(a: &[u8], b: &[u8]) -> bool {
     a.len() == b.len() && compare(a, b).is_eq()
 }
 
-/// How many bytes two keys share at the front.
+/// Up to eight bytes from `at` on, the first lowest, and zeros past the end.
+#[inline(always)]
+pub(crate) fn word_from(key: &[u8], at: usize) -> u64 {
+    let (start, word) = match (key.len().checked_sub(8), key.len().checked_sub(4)) {
+        (Some(last), _) => (at.min(last), u64::from_le_bytes(word(key, at.min(last)))),
+        (_, Some(last)) => {
+            let half = |at| u64::from(u32::from_le_bytes(word(key, at)));
+            (0, half(0) | half(last) << (8 * last))
+        }
+        _ => (0, key.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))),
+    };
+    word.unbounded_shr(8 * (at - start) as u32)
+}
+
+/// How many bytes two keys share at the front. Where they differ cannot be predicted, so it takes
+/// no byte alone.
 #[inline]
 pub(crate) fn shared_front(a: &[u8], b: &[u8]) -> usize {
     let (shared, mut at) = (a.len().min(b.len()), 0);
-    while at + 8 <= shared {
-        let differs = u64::from_le_bytes(word(a, at)) ^ u64::from_le_bytes(word(b, at));
-        if differs != 0 {
-            return at + differs.trailing_zeros() as usize / 8;
+    loop {
+        let differs = word_from(&a[..shared], at) ^ word_from(&b[..shared], at);
+        if differs != 0 || at + 8 >= shared {
+            return shared.min(at + differs.trailing_zeros() as usize / 8);
         }
         at += 8;
     }
-    at + a[at..].iter().zip(&b[at..]).take_while(|(a, b)| a == b).count()
 }
 
 /// How many bytes two keys of one length share at the back.
 #[inline]
 pub(crate) fn shared_back(a: &[u8], b: &[u8]) -> usize {
-    let mut end = a.len();
-    while end >= 8 {
-        let differs = u64::from_le_bytes(word(a, end - 8)) ^ u64::from_le_bytes(word(b, end - 8));
-        if differs != 0 {
-            return a.len() - end + differs.leading_zeros() as usize / 8;
+    let mut at = a.len();
+    loop {
+        at = at.saturating_sub(8);
+        let differs = word_from(a, at) ^ word_from(b, at);
+        if differs != 0 || at == 0 {
+            return a.len() - (at + 8 - differs.leading_zeros() as usize / 8);
         }
-        end -= 8;
     }
-    a.len() - end + a[..end].iter().zip(&b[..end]).rev().take_while(|(a, b)| a == b).count()
 }
 
 /// Appends a few bytes as two words that overlap, which is quicker than a call to `memcpy`.

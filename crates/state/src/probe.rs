@@ -1,28 +1,50 @@
 //! Looking up whole keys. Each is hashed once, and only the layers whose filters it passes are read.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidemark_base::Result;
 
+use crate::filters::Filters;
 use crate::layer::Layer;
-use crate::order::same;
+use crate::order::{compare, same};
 use crate::prefetch::{AHEAD, prefetch};
-use crate::run::filter::Probe;
-use crate::run::{BLOCK_BYTES, Contents, Cursor, Index, filter, is_whole};
+use crate::run::filter::{self, Probe};
+use crate::run::{BLOCK_BYTES, Contents, Cursor, Index, bound_head, is_short, is_whole};
+use crate::scout::{self, Scout};
 
 /// Stepping over this many entries costs less than a search.
 const NEAR_ENTRIES: usize = 8;
+/// The same for blocks in an index.
+const NEAR_BLOCKS: usize = 4;
 /// A value that waits keeps its whole block alive, so those of larger blocks do not.
 const MAX_WAITING_BLOCK_BYTES: usize = 2 * BLOCK_BYTES;
 
 /// A key that no layer has had so far.
-#[derive(Clone, Copy)]
 struct Sought {
-    index: u32,
-    is_found: bool,
+    head: u128,
     hash: u64,
+    /// Those that it has in its word of any filter.
+    bits: u64,
+    index: u32,
+    is_found: Cell<bool>,
+}
+
+/// A key that has passed a filter: its place among those that were asked, and its block.
+#[derive(Clone, Copy, Default)]
+struct Passed {
+    place: u32,
+    block: u32,
+}
+
+struct LookUps<'a> {
+    keys: &'a [&'a [u8]],
+    found: &'a mut dyn FnMut(usize, &[u8]),
+    /// The values that are on their way from memory.
+    waiting: VecDeque<(usize, Bytes)>,
+    has_found: bool,
 }
 
 /// As [`crate::StateRead::get_many`], in layers that are oldest first.
@@ -34,93 +56,173 @@ pub fn get_many(
     if layers.is_empty() {
         return Ok(());
     }
-    let sought =
-        |(key, index): (&&[u8], u32)| Sought { index, is_found: false, hash: filter::hash(key) };
+    let sought = |(key, index): (&&[u8], u32)| {
+        let (head, hash) = (bound_head(key), filter::hash(key));
+        Sought { head, hash, bits: filter::bits(hash), index, is_found: false.into() }
+    };
     let mut missing = Vec::from_iter(keys.iter().zip(0..).map(sought));
-    let mut places = vec![0; keys.len()];
-    let mut waiting = VecDeque::<(usize, Bytes)>::new();
+    let mut passed = vec![Passed::default(); keys.len()];
+    let mut look_ups = LookUps { keys, found, waiting: VecDeque::new(), has_found: false };
     for layer in layers.iter().rev() {
         if missing.is_empty() {
             break;
         }
-        let (count, unasked) = match layer.summaries() {
-            (Contents::Whole(index), Some(filters)) => {
-                (pass((&index, &filters), keys, &missing, &mut places), None)
-            }
-            (_, filters) => {
-                places.iter_mut().zip(0..).for_each(|(place, at)| *place = at);
-                (missing.len(), filters)
-            }
-        };
-        if count == 0 {
-            continue;
-        }
-        let is_dense = layer.entries() <= (count * NEAR_ENTRIES / 2) as u64;
-        let (mut cursor, mut has_any) = (Cursor::new(layer.clone())?, false);
-        for &place in &places[..count] {
-            let sought = &mut missing[place as usize];
-            let key = keys[sought.index as usize];
-            let order = cursor.approach(key, if is_dense { NEAR_ENTRIES } else { 1 })?;
-            sought.is_found = order.is_eq();
-            if order.is_lt() {
-                cursor.skip_blocks_before(key)?;
-                let Some(block) = cursor.block() else { break };
-                if unasked.as_ref().is_none_or(|it| block.probe(it, sought.hash).passes()) {
-                    cursor.leap(key)?;
-                    sought.is_found = cursor.key().is_some_and(|at| same(at, key));
-                }
-            }
-            has_any |= sought.is_found;
-            if !sought.is_found {
-                continue;
-            }
-            let index = sought.index as usize;
-            let is_large =
-                cursor.block().is_some_and(|it| it.raw_bytes() > MAX_WAITING_BLOCK_BYTES);
-            match cursor.entry()?.1 {
-                None => {}
-                Some(value) if is_dense || is_large => found(index, value),
-                Some(value) => {
-                    prefetch(value);
-                    if waiting.len() == AHEAD {
-                        waiting.pop_front().inspect(|(index, value)| found(*index, value));
-                    }
-                    waiting.extend(cursor.shared_value()?.map(|value| (index, value)));
-                }
-            }
-        }
-        if has_any {
-            missing.retain(|it| !it.is_found);
+        layer.add_toll(missing.len());
+        look_ups.ask(layer, &missing, &mut passed)?;
+        if std::mem::take(&mut look_ups.has_found) {
+            missing.retain(|it| !it.is_found.get());
         }
     }
-    waiting.iter().for_each(|(index, value)| found(*index, value));
+    look_ups.waiting.iter().for_each(|(index, value)| (look_ups.found)(*index, value));
     Ok(())
 }
 
-/// Lists the places in `missing` of the keys that pass a layer's filters, and returns their number.
-fn pass(
-    (index, filters): (&Index, &[u8]),
-    keys: &[&[u8]],
-    missing: &[Sought],
-    places: &mut [u32],
-) -> usize {
-    let (mut number, mut count, mut probes) = (0, 0, [Probe::PASSING; Probe::AT_ONCE]);
-    for (some, first) in missing.chunks(Probe::AT_ONCE).zip((0..).step_by(Probe::AT_ONCE)) {
-        let mut started = 0;
-        for (sought, probe) in some.iter().zip(&mut probes) {
-            let key = keys[sought.index as usize];
-            if number + 1 < index.blocks.len() {
-                number = index.find(key, number);
-            }
-            let Some(block) = index.blocks.get(number) else { break };
-            // The index cannot tell which block has a long key.
-            *probe = if is_whole(key) { block.probe(filters, sought.hash) } else { Probe::PASSING };
-            started += 1;
-        }
-        for (probe, place) in probes[..started].iter().zip(first..) {
-            places[count] = place;
-            count += usize::from(probe.passes());
-        }
+impl<'a> LookUps<'a> {
+    fn key(&self, sought: &Sought) -> &'a [u8] {
+        self.keys[sought.index as usize]
     }
-    count
+
+    fn ask(&mut self, layer: &Arc<Layer>, all: &[Sought], room: &mut [Passed]) -> Result<()> {
+        let (contents, mut filters) = layer.summaries()?;
+        if let Contents::Whole(index) = contents {
+            let passed = self.pass((layer, &index, &mut filters), all, room)?;
+            if passed.is_empty() {
+                return Ok(());
+            }
+            let is_sparse = scout::is_sparse(layer, passed.len());
+            return self.read(&mut Cursor::new(layer.clone())?, all, passed, is_sparse);
+        }
+        let (mut cursor, mut rest) = (Cursor::new(layer.clone())?, all);
+        while let [first, others @ ..] = rest {
+            cursor.skip_blocks_before(self.key(first))?;
+            let page = cursor.index().clone();
+            let Some(last) = cursor.block().and(page.blocks.last()) else { break };
+            let is_in_page = |it: &Sought| compare(self.key(it), page.last_key(last)).is_lt();
+            let some;
+            (some, rest) = rest.split_at(1 + others.partition_point(is_in_page));
+            let passed = self.pass((layer, &page, &mut filters), some, room)?;
+            self.read(&mut cursor, some, passed, true)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the keys that pass the filters of some of a layer's blocks.
+    fn pass<'p>(
+        &self,
+        (layer, index, filters): (&Layer, &Index, &mut Filters),
+        asked: &[Sought],
+        passed: &'p mut [Passed],
+    ) -> Result<&'p [Passed]> {
+        let (mut blocks, mut count) = ([0; Probe::AT_ONCE], 0);
+        let (in_memory, mut pieces) = match filters {
+            Filters::InMemory(all) => (&all[..], None),
+            Filters::OnDisk(pieces) => (&[][..], Some(pieces)),
+        };
+        let is_dense = index.blocks.len() <= asked.len() * NEAR_BLOCKS;
+        for (some, first) in asked.chunks(Probe::AT_ONCE).zip((0..).step_by(Probe::AT_ONCE)) {
+            let from = blocks[Probe::AT_ONCE - 1];
+            let blocks = self.place(index, some, (from, is_dense), &mut blocks);
+            // The index cannot tell which block has a long key.
+            let filter = |(sought, &block): (&Sought, &usize)| {
+                let is_sure = is_short(sought.head) || is_whole(self.key(sought));
+                index.filter(block, sought.hash).filter(|_| is_sure)
+            };
+            let mut probes = [Probe::PASSING; Probe::AT_ONCE];
+            for ((sought, block), probe) in some.iter().zip(blocks).zip(&mut probes) {
+                let Some((at, hash)) = filter((sought, block)) else { continue };
+                *probe = match &mut pieces {
+                    None => Probe::start_with(&in_memory[at], hash, sought.bits),
+                    Some(pieces) => Probe::of(pieces.passes(layer, at, hash)?),
+                };
+            }
+            for ((probe, &block), place) in probes.iter().zip(blocks).zip(first..) {
+                passed[count] = Passed { place, block: block as u32 };
+                count += usize::from(probe.passes());
+            }
+            if blocks.len() < some.len() {
+                break;
+            }
+        }
+        Ok(&passed[..count])
+    }
+
+    /// Finds the block of each key that is not past the last, from a block on.
+    #[inline]
+    fn place<'b>(
+        &self,
+        index: &Index,
+        keys: &[Sought],
+        (mut block, is_dense): (usize, bool),
+        blocks: &'b mut [usize; Probe::AT_ONCE],
+    ) -> &'b [usize] {
+        let mut count = 0;
+        while let Some(sought) = keys.get(count)
+            && let Some(last) = index.last_head(block)
+        {
+            if !is_dense || last == sought.head {
+                block = index.find_head(sought.head, || self.key(sought), block);
+                blocks[count] = block;
+                count += usize::from(block < index.blocks.len());
+            } else {
+                // Which of the two comes next cannot be predicted.
+                let is_past = last < sought.head;
+                blocks[count] = block;
+                (block, count) = (block + usize::from(is_past), count + usize::from(!is_past));
+            }
+        }
+        &blocks[..count]
+    }
+
+    /// Looks for the keys that have passed the filters of the cursor's index.
+    fn read(
+        &mut self,
+        cursor: &mut Cursor<Layer>,
+        asked: &[Sought],
+        passed: &[Passed],
+        is_sparse: bool,
+    ) -> Result<()> {
+        let (layer, blocks) = (cursor.source(), passed.iter().map(|it| it.block as usize));
+        let is_dense = layer.entries() <= (passed.len() * NEAR_ENTRIES / 2) as u64;
+        let mut scout =
+            is_sparse.then(|| Scout::new(layer, cursor.index().clone(), blocks)).flatten();
+        for Passed { place, .. } in passed {
+            scout.iter_mut().for_each(Scout::step);
+            let sought = &asked[*place as usize];
+            let key = self.key(sought);
+            let order = cursor.approach(key, if is_dense { NEAR_ENTRIES } else { 1 })?;
+            if order.is_lt() {
+                cursor.leap(key)?;
+            }
+            if order.is_eq() || order.is_lt() && cursor.key().is_some_and(|at| same(at, key)) {
+                sought.is_found.set(true);
+                self.has_found = true;
+                self.take_value(cursor, sought.index as usize, is_dense)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn take_value(
+        &mut self,
+        cursor: &mut Cursor<Layer>,
+        index: usize,
+        is_dense: bool,
+    ) -> Result<()> {
+        let is_large = cursor.block().is_some_and(|it| it.raw_bytes() > MAX_WAITING_BLOCK_BYTES);
+        // What has just been read from a file is in the cache, and its buffer is needed again.
+        let is_at_hand = is_dense || is_large || cursor.has_read_file();
+        match cursor.entry()?.1 {
+            None => {}
+            Some(value) if is_at_hand => (self.found)(index, value),
+            Some(value) => {
+                prefetch(value);
+                if self.waiting.len() == AHEAD {
+                    self.waiting.pop_front().inspect(|(index, value)| (self.found)(*index, value));
+                }
+                self.waiting.extend(cursor.shared_value()?.map(|value| (index, value)));
+            }
+        }
+        Ok(())
+    }
 }

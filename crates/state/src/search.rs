@@ -10,6 +10,7 @@ use tidemark_base::{Result, stop};
 use crate::heads::Heads;
 use crate::layer::Layer;
 use crate::order::{compare, same};
+use crate::scout::{self, Scout};
 use crate::sketch::{Candidates, Sketches, Test};
 use crate::{KeyRange, Next, Stem, Visit};
 
@@ -78,7 +79,12 @@ impl Search<'_> {
         visit: &mut Visit,
     ) -> Result<()> {
         let (mut heads, mut target, mut seeks) = (Heads::new(layers)?, Vec::new(), 0usize);
+        layers.iter().for_each(|layer| layer.add_toll(ranges.len()));
+        let starts = || ranges.iter().map(|range| &range.start[..]);
+        let scouts = layers.iter().filter_map(|it| scout::of_keys(it, ranges.len(), starts()));
+        let mut scouts = Vec::from_iter(scouts);
         for (index, range) in ranges.iter().enumerate() {
+            scouts.iter_mut().for_each(Scout::step);
             let has_passed = |last: &KeyRange| {
                 last.reaches(&range.start) || compare(&range.start, &last.start).is_lt()
             };

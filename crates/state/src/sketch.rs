@@ -231,7 +231,7 @@ impl Candidates<'_> {
     /// Gives `visit` a cursor at each, in key order, while it returns true. Returns whether it did.
     pub fn for_each(
         self,
-        mut visit: impl FnMut(&mut Cursor<Arc<Layer>>) -> Result<bool>,
+        mut visit: impl FnMut(&mut Cursor<Layer>) -> Result<bool>,
     ) -> Result<bool> {
         let (entries, mut place) = (self.layer.entries() as usize, Place::new(&self.layer)?);
         let measuring = self.tests.iter().map(|_| Place::new(&self.layer));
@@ -269,7 +269,7 @@ impl Candidates<'_> {
 
 /// A cursor that knows how many entries are before it.
 struct Place {
-    cursor: Cursor<Arc<Layer>>,
+    cursor: Cursor<Layer>,
     passed: usize,
 }
 
@@ -279,7 +279,7 @@ impl Place {
     }
 
     #[inline]
-    fn move_to(&mut self, entry: usize) -> Result<&mut Cursor<Arc<Layer>>> {
+    fn move_to(&mut self, entry: usize) -> Result<&mut Cursor<Layer>> {
         self.cursor.pass(entry - std::mem::replace(&mut self.passed, entry))?;
         Ok(&mut self.cursor)
     }

@@ -15,6 +15,7 @@ use crate::layer::Layer;
 use crate::order::compare;
 use crate::run::filter::Probe;
 use crate::run::{Cursor, filter};
+use crate::scout;
 use crate::{KeyRange, Next, Visit};
 
 /// Adding this many entries to a filter takes about as long as a seek.
@@ -72,6 +73,7 @@ impl Stem {
         // For each range, the layers that may have it. The newest is the lowest bit.
         let (mut masks, mut unfiltered) = (vec![0u64; ranges.len()], 0);
         for (bit, layer) in layers.iter().rev().enumerate() {
+            layer.add_toll(ranges.len());
             let stems = layer.stems(self);
             let Some(words) = stems.as_ref().and_then(|it| it.whole.get()) else {
                 unfiltered |= 1 << bit;
@@ -90,8 +92,18 @@ impl Stem {
             }
         }
         let (mut heads, mut misses) = (Heads::new(layers)?, vec![0; layers.len()]);
-        'ranges: for (index, (range, mask)) in ranges.iter().zip(masks).enumerate() {
-            heads.focus(mask | unfiltered, range, &mut misses)?;
+        masks.iter_mut().for_each(|mask| *mask |= unfiltered);
+        let mut scouts = Vec::new();
+        for (bit, layer) in layers.iter().rev().enumerate() {
+            let passing = ranges.iter().zip(&masks).filter(move |(_, mask)| *mask >> bit & 1 == 1);
+            let starts = passing.map(|(range, _)| &range.start[..]);
+            scouts
+                .extend(scout::of_keys(layer, starts.clone().count(), starts).map(|it| (bit, it)));
+        }
+        'ranges: for (index, (range, &mask)) in ranges.iter().zip(&masks).enumerate() {
+            let passing = scouts.iter_mut().filter(|(bit, _)| mask >> bit & 1 == 1);
+            passing.for_each(|(_, scout)| scout.step());
+            heads.focus(mask, range, &mut misses)?;
             while heads.key().is_some_and(|key| range.reaches(key)) {
                 let (key, value) = heads.winner().entry()?;
                 match value.map_or(Next::Continue, |value| visit(index, key, value)) {

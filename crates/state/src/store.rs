@@ -5,7 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,16 +16,16 @@ use tidemark_base::machine::{Checkpoint, KnownFile, Logged, StateMachine};
 use tidemark_base::{ArrangementId, Attempt, Budget, Position, Result, codec, env, fs, release};
 
 use crate::checkpoint::Draft;
-use crate::compaction::{Compaction, SIEVE_LAYERS, Site};
+use crate::compaction::{Compaction, Sieve, Site};
 use crate::files::{DataFile, Extent, Files};
 use crate::layer::Layer;
-use crate::ledger::{Image, Ledger, Tip};
+use crate::ledger::{Ledger, Tip};
 use crate::manifest::{self, Saved};
 use crate::run::{Fingerprint, malformed};
 use crate::scrub::Scrub;
 use crate::spill::Spill;
 use crate::version::{Version, distinct_layers};
-use crate::{Changes, Staged, StateRead, changes};
+use crate::{Adoption, Changes, Holdings, Loan, Offer, Question, Staged, StateRead, changes};
 
 const MANIFEST: &str = "manifest";
 
@@ -54,6 +54,7 @@ pub struct Store {
     durable_position: AtomicU64,
     stats: Mutex<Stats>,
     budget: Budget,
+    is_following: AtomicBool,
 }
 
 /// A store's figures, as of the last call to [`Store::maintain`].
@@ -73,6 +74,8 @@ struct Upkeep {
     spill: Spill,
     /// The files that the manifest on disk may name.
     durable_files: Vec<Arc<DataFile>>,
+    /// See [`Saved::starts`].
+    durable_starts: Vec<Attempt>,
     last_checkpoint: Mark,
     /// The ledger's total at the last call to `maintain`.
     logged_bytes: usize,
@@ -92,11 +95,38 @@ impl Upkeep {
 
     /// The runs that a restart would open.
     fn saved_runs(&self) -> Result<Vec<(Extent, Option<Fingerprint>)>> {
-        let dir = &self.files.dir;
-        let Some(manifest) = read_manifest(dir)? else { return Ok(vec![]) };
-        let present = self.durable_files.iter().filter(|file| file.path.exists());
-        let files = present.map(|file| (file.name, file.clone())).collect();
-        Saved { manifest, files }.runs()
+        let Some(mut saved) = self.saved()? else { return Ok(vec![]) };
+        saved.files.retain(|_, file| file.path.exists());
+        saved.runs()
+    }
+
+    fn saved(&self) -> Result<Option<Saved>> {
+        let files = self.durable_files.iter().map(|file| (file.name, file.clone())).collect();
+        let starts = self.durable_starts.clone();
+        Ok(read_manifest(&self.files.dir)?.map(|manifest| Saved { manifest, files, starts }))
+    }
+
+    /// Makes a checkpoint, whose files are synced, the one that the store reopens at.
+    fn write_manifest(&mut self, saved: &Saved) -> Result<()> {
+        // After a failure either manifest may be the one on disk, so both keep their files.
+        self.durable_files.extend(saved.files.values().cloned());
+        self.durable_starts.clear();
+        let path = self.files.dir.join(MANIFEST);
+        fs::sync_parent(&path)?;
+        fs::write_atomically(&path, &saved.manifest)?;
+        self.durable_files = saved.files.values().cloned().collect();
+        self.durable_starts.clone_from(&saved.starts);
+        Ok(())
+    }
+
+    /// Takes the history that has passed out of the last checkpoint, so that its files need not wait
+    /// for the next.
+    fn trim_checkpoint(&mut self, oldest: Attempt) -> Result<()> {
+        let Some(&start) = self.durable_starts.iter().rfind(|it| **it <= oldest) else {
+            return Ok(());
+        };
+        self.durable_starts.clear();
+        self.saved()?.map_or(Ok(()), |saved| self.write_manifest(&saved.starting_at(start)?))
     }
 }
 
@@ -157,10 +187,11 @@ impl Store {
         let dir = dir.as_ref();
         fs::create_dir(dir)?;
         let mut files = Files::new(dir);
-        let (mut image, mut durable_files) = (Image::default(), Vec::new());
+        let (mut image, mut durable_files, mut durable_starts) = Default::default();
         if let Some(manifest) = read_manifest(dir)? {
             let (loaded, saved) = manifest::load(manifest, &mut files, &budget)?;
-            (image, durable_files) = (loaded, saved.files.into_values().collect());
+            (image, durable_starts) = (loaded, saved.starts);
+            durable_files = saved.files.into_values().collect();
         }
         files.remove_strays()?;
         let ledger = Ledger::new(image, &budget);
@@ -171,6 +202,7 @@ impl Store {
             compaction,
             spill,
             durable_files,
+            durable_starts,
             last_checkpoint,
             logged_bytes: 0,
             lacks_room_to_free: false,
@@ -181,6 +213,7 @@ impl Store {
             ledger: Mutex::new(ledger),
             upkeep: Mutex::new(upkeep),
             stats: Mutex::default(),
+            is_following: false.into(),
             budget,
         })
     }
@@ -209,7 +242,7 @@ impl Store {
         Ok(Arc::new(Version { stacks, ..Version::default() }))
     }
 
-    fn version(&self, version: Attempt) -> Result<Arc<Version>> {
+    pub(crate) fn version(&self, version: Attempt) -> Result<Arc<Version>> {
         let found = self.ledger.lock().find(version)?;
         Ok(found.into_version())
     }
@@ -243,7 +276,11 @@ impl Store {
             true => upkeep.compaction.merge_unsaved(&mut self.site(&mut upkeep.files)),
             false => Ok(()),
         });
-        let saved = if is_due { self.save(upkeep, LINK_LIFE).map(drop) } else { Ok(()) };
+        let oldest = self.ledger.lock().oldest();
+        let saved = match is_due {
+            true => self.save(upkeep, LINK_LIFE).map(drop),
+            false => upkeep.trim_checkpoint(oldest),
+        };
         let relieved = self.relieve(upkeep);
         let collected = upkeep.files.collect();
         self.ledger.lock().maintained_attempts = attempts;
@@ -287,6 +324,33 @@ impl Store {
         })
     }
 
+    /// Has upkeep leave the large stacks to [another replica](crate::adoption), or take them up again.
+    pub fn follow(&self, is_following: bool) {
+        self.is_following.store(is_following, SeqCst);
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.is_following.load(SeqCst)
+    }
+
+    pub fn ask(&self) -> Question {
+        let (_, version) = self.ledger.lock().committed();
+        Question::of(&version)
+    }
+
+    pub fn offer(&self, holdings: &Holdings) -> (Offer, Loan) {
+        let ledger = self.ledger.lock();
+        let (applied, (at, version)) = (ledger.applied(), ledger.committed());
+        drop(ledger);
+        holdings.answer(applied, at, &version)
+    }
+
+    /// Goes on with an adoption, given what it [wanted](Adoption::wanted) of the loan, if anything.
+    /// Blocks. An error ends it, and `XX001` then is the lender's damage.
+    pub fn adopt(&self, adoption: &mut Adoption, parts: &[Bytes]) -> Result<()> {
+        adoption.take(&mut self.site(&mut self.upkeep.lock().files), parts)
+    }
+
     pub fn tip(&self) -> Tip {
         self.ledger.lock().tip()
     }
@@ -296,14 +360,19 @@ impl Store {
     }
 
     fn site<'a>(&'a self, files: &'a mut Files) -> Site<'a> {
-        Site { ledger: &self.ledger, files, budget: &self.budget }
+        Site {
+            ledger: &self.ledger,
+            files,
+            budget: &self.budget,
+            is_following: self.is_following(),
+        }
     }
 
     fn merge(&self, upkeep: &mut Upkeep) -> Result<()> {
         let logged_bytes = self.ledger.lock().logged_bytes;
         let new_bytes = logged_bytes - std::mem::replace(&mut upkeep.logged_bytes, logged_bytes);
         let mut site = self.site(&mut upkeep.files);
-        site.sieve(SIEVE_LAYERS)?;
+        site.sieve(Sieve::Routine)?;
         upkeep.compaction.merge_tiers(&mut site, new_bytes)
     }
 
@@ -317,11 +386,14 @@ impl Store {
         let layers = match Spill::has_ample(&self.budget) {
             _ if Spill::is_pressed(&self.budget) => ledger.layers(),
             true if is_due => ledger.cold_layers(),
-            true => replaced,
+            true => replaced.clone(),
             false => Vec::new(),
         };
         let (newest, versions) = (ledger.newest(), ledger.version_count());
         drop(ledger);
+        drop(replaced);
+        // No version has these any more, so they are not worth writing.
+        let layers = Vec::from_iter(layers.into_iter().filter(|it| Arc::strong_count(it) > 1));
         let newest = distinct_layers(newest.values());
         let relieved = upkeep.spill.relieve(&mut upkeep.files, &self.budget, &layers, &newest);
         if let Some(spent) = relieved.as_ref().ok().filter(|spent| !spent.is_empty()) {
@@ -334,7 +406,7 @@ impl Store {
 
     fn save(&self, upkeep: &mut Upkeep, link_life: Duration) -> Result<(Position, Saved)> {
         // What is shadowed need not be written.
-        self.site(&mut upkeep.files).sieve(2)?;
+        self.site(&mut upkeep.files).sieve(Sieve::All)?;
         upkeep.spill.close_file();
         let mut ledger = self.ledger.lock();
         let (image, mark) = (ledger.image(), Mark::of(&ledger));
@@ -390,14 +462,8 @@ impl Store {
         }
     }
 
-    /// Makes a checkpoint, whose files are synced, the one that the store reopens at.
     fn commit(&self, upkeep: &mut Upkeep, saved: &Saved, mark: Mark) -> Result<()> {
-        // After a failure either manifest may be the one on disk, so both keep their files.
-        upkeep.durable_files.extend(saved.files.values().cloned());
-        let path = upkeep.files.dir.join(MANIFEST);
-        fs::sync_parent(&path)?;
-        fs::write_atomically(&path, &saved.manifest)?;
-        upkeep.durable_files = saved.files.values().cloned().collect();
+        upkeep.write_manifest(saved)?;
         self.durable_position.store(mark.applied.0, SeqCst);
         upkeep.last_checkpoint = mark;
         Ok(())
@@ -430,7 +496,7 @@ impl StateMachine for Store {
     fn checkpoint(&self) -> Result<Checkpoint> {
         self.copy_out()?;
         let upkeep = &mut *self.upkeep.lock();
-        let (position, Saved { manifest, files }) = self.save(upkeep, Duration::ZERO)?;
+        let (position, Saved { manifest, files, .. }) = self.save(upkeep, Duration::ZERO)?;
         let paths = files.keys().map(|name| name.in_dir(&upkeep.files.dir)).collect();
         Ok(Checkpoint { position, manifest, files: paths, hold: Some(Arc::new(files)) })
     }

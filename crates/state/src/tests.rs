@@ -17,6 +17,8 @@ use crate::{
     StateRead, Stem, Store,
 };
 
+mod adoptions;
+mod caching;
 mod links;
 mod searches;
 

@@ -65,10 +65,10 @@ impl Version {
         arrangement: ArrangementId,
         start: usize,
         count: usize,
-        with: Option<Arc<Layer>>,
+        with: &[Arc<Layer>],
     ) {
         let mut stack = self.stack(arrangement).to_vec();
-        stack.splice(start..start + count, with);
+        stack.splice(start..start + count, with.iter().cloned());
         match stack.is_empty() {
             true => {
                 self.internal.retain(|id| *id != arrangement);
@@ -120,6 +120,10 @@ impl StateRead for Version {
     ) -> Result<()> {
         search.run(self.readable(arrangement)?, ranges, visit)
     }
+}
+
+pub fn has(stack: &[Arc<Layer>], layer: &Arc<Layer>) -> bool {
+    stack.iter().any(|other| Arc::ptr_eq(other, layer))
 }
 
 pub fn too_old() -> Error {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_base::{Result, codec};
 
-use super::index::{Index, Shape};
+use super::index::{Block, Index, Shape};
 use super::keys::KeyWriter;
 use super::section::Packer;
 use super::{Run, filter, malformed};
@@ -12,6 +12,9 @@ use crate::order::append;
 
 /// The size at which a block is closed, before compression.
 pub const BLOCK_BYTES: usize = if cfg!(test) { 128 } else { 16 << 10 };
+/// A run that is [sought in](RunBuilder::with_small_blocks) closes them at this size or number of entries.
+const SMALL_BLOCK_BYTES: usize = if cfg!(test) { 80 } else { 4 << 10 };
+const SMALL_BLOCK_ENTRIES: usize = if cfg!(test) { 8 } else { 96 };
 /// An index is copied twice more on its way to a file.
 const INDEX_WEIGHT: usize = if cfg!(test) { 0 } else { 3 };
 
@@ -27,6 +30,7 @@ pub struct RunBuilder {
     key_packer: Packer,
     value_packer: Packer,
     is_transient: bool,
+    has_small_blocks: bool,
 }
 
 #[derive(Default)]
@@ -55,6 +59,28 @@ impl RunBuilder {
         builder
     }
 
+    /// For a run so large that most look-ups read a block for one key.
+    pub(crate) fn with_small_blocks(self) -> Self {
+        Self { has_small_blocks: true, ..self }
+    }
+
+    /// The size and the number of entries at which it closes a block.
+    #[inline]
+    fn block_limits(&self) -> (usize, usize) {
+        match self.has_small_blocks {
+            true => (SMALL_BLOCK_BYTES, SMALL_BLOCK_ENTRIES),
+            false => (BLOCK_BYTES, usize::MAX),
+        }
+    }
+
+    /// Whether a block of another run is about as full as one of its own.
+    pub(crate) fn suits(&self, block: &Block) -> bool {
+        let ((bytes, entries), own) = (self.block_limits(), block.shape.entries as usize);
+        let is_half_full = block.raw_bytes() >= bytes / 2 || own >= entries / 2;
+        // One with a long value could not be much smaller.
+        is_half_full && (block.raw_bytes() <= 2 * bytes || own <= 2 || !self.has_small_blocks)
+    }
+
     pub fn delete(&mut self, key: &[u8]) {
         self.push(key, None);
     }
@@ -70,6 +96,9 @@ impl RunBuilder {
         let index = codec::seal([count, self.index.rows()].concat());
         self.encoded.extend_from_slice(&index);
         self.encoded.extend_from_slice(&(index.len() as u32).to_le_bytes());
+        if self.has_small_blocks {
+            self.index.shrink_to_fit();
+        }
         let is_transient = self.is_transient;
         Run { encoded: self.encoded.into(), index: Arc::new(self.index), is_transient }
     }
@@ -106,7 +135,8 @@ impl RunBuilder {
         open.hashes.push(filter::hash(key));
         open.value_bytes += value_bytes.unwrap_or(0);
         open.deletes += u32::from(value_bytes.is_none());
-        if open.value_bytes + self.keys.size_bytes() >= BLOCK_BYTES {
+        let (bytes, entries) = self.block_limits();
+        if self.open.value_bytes + self.keys.size_bytes() >= bytes || self.keys.entries >= entries {
             self.close_block();
         }
         Ok(())
@@ -137,8 +167,11 @@ impl RunBuilder {
     }
 
     /// Forgets the closed blocks, which the caller has written to a file.
-    pub(crate) fn drain(&mut self) {
+    pub(crate) fn drain(&mut self, frees_room: bool) {
         self.encoded.drain(..self.closed().len());
+        if frees_room {
+            self.encoded.shrink_to_fit();
+        }
     }
 
     /// Takes the filters and the index of the blocks that were closed since the last call.

@@ -13,6 +13,7 @@ use super::index::{Block, Index, bound_of, is_whole};
 use super::keys::{Key, KeyReader};
 use super::pages::Pages;
 use super::section::Section;
+use super::window::Window;
 use super::{filter, malformed};
 use crate::order::compare;
 use crate::prefetch;
@@ -31,15 +32,29 @@ pub enum Contents {
 pub trait Source {
     fn contents(&self) -> Contents;
 
-    /// Reads without a check.
-    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes>;
+    fn bytes(&self) -> u64;
 
-    /// Reads a section that the index names. It is checked if it comes from a disk.
-    fn read(&self, offset: u64, section: Section) -> Result<Bytes>;
+    /// A part of it, if it is in memory. That was checked when it arrived.
+    fn slice(&self, at: Range<u64>) -> Option<Bytes>;
+
+    /// Reads without a check.
+    fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+
+    /// The same, and without a copy if it is in memory.
+    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
+        if let Some(slice) = self.slice(offset..offset + bytes as u64) {
+            return Ok(slice);
+        }
+        let mut buffer = vec![0; bytes];
+        self.read_into(offset, &mut buffer).map(|()| buffer.into())
+    }
+
+    /// A look-up has entered one of its blocks.
+    fn note_seek(&self) {}
 }
 
 pub struct Cursor<S> {
-    source: S,
+    source: Arc<S>,
     /// The whole index, or else its current page.
     index: Arc<Index>,
     pages: Option<Arc<Pages>>,
@@ -51,6 +66,7 @@ pub struct Cursor<S> {
     /// The block's, once they are read.
     keys: Option<KeyReader>,
     values: Option<Bytes>,
+    window: Window,
 }
 
 #[cold]
@@ -63,19 +79,28 @@ fn read_page(source: &impl Source, pages: &Pages, number: usize) -> Result<Arc<I
 }
 
 impl<S: Source> Cursor<S> {
-    pub fn new(source: S) -> Result<Self> {
+    pub fn new(source: Arc<S>) -> Result<Self> {
         let (index, pages) = match source.contents() {
             Contents::Whole(index) => (index, None),
-            Contents::Paged(pages) => (read_page(&source, &pages, 0)?, Some(pages)),
+            Contents::Paged(pages) => (read_page(&*source, &pages, 0)?, Some(pages)),
         };
-        let (key, keys, values) = Default::default();
+        let (page, block, key, keys, values, window) = Default::default();
         let mut cursor =
-            Self { source, index, pages, page: 0, block: 0, is_at_end: true, key, keys, values };
+            Self { source, index, pages, page, block, is_at_end: true, key, keys, values, window };
         cursor.enter(0).map(|()| cursor)
     }
 
     pub fn source(&self) -> &S {
         &self.source
+    }
+
+    /// The whole index, or else its current page.
+    pub fn index(&self) -> &Arc<Index> {
+        &self.index
+    }
+
+    pub fn has_read_file(&self) -> bool {
+        !self.window.is_empty()
     }
 
     /// The current key, or `None` at the end.
@@ -199,6 +224,7 @@ impl<S: Source> Cursor<S> {
         self.skip_blocks_before(key)?;
         if self.is_before(key) {
             if self.keys.is_none() {
+                self.source.note_seek();
                 self.read_keys()?;
             }
             let keys = self.keys.as_mut();
@@ -232,11 +258,17 @@ impl<S: Source> Cursor<S> {
     fn find_by_reading(&self, key: &[u8], mut low: usize) -> Result<usize> {
         let is_alike = |block: &Block| self.index.last_key(block) == bound_of(key);
         let (mut high, mut stride) = (low + self.index.blocks[low..].partition_point(is_alike), 1);
+        let mut window = Window::default();
         while low < high {
             // Most keys are near the last one that was looked for.
             let (probe, mut last) =
                 ((low + stride - 1).min(low + (high - low) / 2), Key::default());
-            let mut keys = self.keys_of(&self.index.blocks[probe], &mut last)?;
+            let mut keys = keys_of(
+                (&*self.source, &mut window),
+                &self.index,
+                &self.index.blocks[probe],
+                &mut last,
+            )?;
             while !keys.is_at_last() {
                 keys.step(&mut last).ok_or_else(bad_block)?;
             }
@@ -264,10 +296,16 @@ impl<S: Source> Cursor<S> {
         bounds.into_iter().all(is_whole).then_some((block, bounds))
     }
 
-    /// Works out the filter of one of the blocks in reach from its keys.
-    pub fn make_filter(&self, block: &Block) -> Result<Vec<u8>> {
+    /// Where the current block's filter lies among the run's.
+    pub fn filter_at(&self) -> Option<Range<usize>> {
+        self.index.filter(self.block, 0).map(|(at, _)| at)
+    }
+
+    /// Works out the current block's filter from its keys.
+    pub fn make_filter(&mut self) -> Result<Vec<u8>> {
         let (mut key, mut made) = (Key::default(), Vec::new());
-        let mut keys = self.keys_of(block, &mut key)?;
+        let (from, block) = ((&*self.source, &mut self.window), &self.index.blocks[self.block]);
+        let mut keys = keys_of(from, &self.index, block, &mut key)?;
         let mut hashes = vec![filter::hash(key.get())];
         while !keys.is_at_last() {
             keys.step(&mut key).ok_or_else(bad_block)?;
@@ -275,6 +313,17 @@ impl<S: Source> Cursor<S> {
         }
         filter::append(&mut made, &hashes);
         Ok(made)
+    }
+
+    /// The current block as it is stored, and checked.
+    pub fn stored_block(&mut self) -> Result<Bytes> {
+        let block = &self.index.blocks[self.block];
+        let at = block.offset..block.keys_at().end;
+        if let Some(stored) = self.source.slice(at.clone()) {
+            return Ok(stored);
+        }
+        let stored = self.window.read(&*self.source, block, at)?;
+        block.shape.check(&stored).map(|()| stored)
     }
 
     pub fn skip_block(&mut self) -> Result<()> {
@@ -293,7 +342,7 @@ impl<S: Source> Cursor<S> {
     /// Moves to the first entry of a page.
     fn turn_to(&mut self, page: usize) -> Result<()> {
         if let Some(pages) = self.pages.as_ref().filter(|_| page != self.page) {
-            (self.index, self.page) = (read_page(&self.source, pages, page)?, page);
+            (self.index, self.page) = (read_page(&*self.source, pages, page)?, page);
         }
         self.enter(0)
     }
@@ -307,28 +356,45 @@ impl<S: Source> Cursor<S> {
     }
 
     fn read_keys(&mut self) -> Result<()> {
-        let mut key = std::mem::take(&mut self.key);
-        let keys = self.keys_of(&self.index.blocks[self.block], &mut key);
-        self.key = key;
-        keys.map(|keys| self.keys = Some(keys))
-    }
-
-    /// Reads a block's keys, and puts the first in `key`.
-    fn keys_of(&self, block: &Block, key: &mut Key) -> Result<KeyReader> {
-        let offset = block.offset + u64::from(block.shape.values.stored_bytes);
-        let bytes = block.shape.keys.unpack(self.source.read(offset, block.shape.keys)?)?;
-        let keys = KeyReader::new(bytes, block.shape.entries as usize, key);
-        keys.filter(|_| bound_of(key.get()) == self.index.first_key(block)).ok_or_else(bad_block)
+        let Self { source, index, block, key, window, .. } = self;
+        self.keys = Some(keys_of((&**source, window), index, &index.blocks[*block], key)?);
+        Ok(())
     }
 
     fn read_values(&mut self) -> Result<()> {
-        let block = &self.index.blocks[self.block];
-        let stored = self.source.read(block.offset, block.shape.values)?;
-        let values = block.shape.values.unpack(stored)?;
+        let (from, block) = ((&*self.source, &mut self.window), &self.index.blocks[self.block]);
+        let values = read_section(from, block, block.values_at(), block.shape.values)?;
         if self.keys.as_ref().is_some_and(KeyReader::is_at_first) {
             prefetch(&values[..values.len().min(PREFETCHED_VALUE_BYTES)]);
         }
         self.values = Some(values);
         Ok(())
     }
+}
+
+/// Reads a block's keys, and puts the first in `key`.
+fn keys_of(
+    from: (&impl Source, &mut Window),
+    index: &Index,
+    block: &Block,
+    key: &mut Key,
+) -> Result<KeyReader> {
+    let bytes = read_section(from, block, block.keys_at(), block.shape.keys)?;
+    let keys = KeyReader::new(bytes, block.shape.entries as usize, key);
+    keys.filter(|_| bound_of(key.get()) == index.first_key(block)).ok_or_else(bad_block)
+}
+
+/// Only what comes from a disk is checked.
+fn read_section(
+    (source, window): (&impl Source, &mut Window),
+    block: &Block,
+    at: Range<u64>,
+    section: Section,
+) -> Result<Bytes> {
+    if let Some(stored) = source.slice(at.clone()) {
+        return section.unpack(stored);
+    }
+    let stored = window.read(source, block, at)?;
+    section.check(&stored)?;
+    section.unpack(stored)
 }

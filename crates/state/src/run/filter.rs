@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::prefetch::prefetch_line;
 
 const BITS_PER_KEY: usize = 12;
-const WORD_BYTES: usize = 8;
+pub const WORD_BYTES: usize = 8;
 
 /// The first two are stored as `false` and `true` were in formats 1 to 3.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,10 +67,21 @@ impl<'a> Probe<'a> {
     pub const AT_ONCE: usize = 64;
     pub const PASSING: Self = Self { word: &[0; WORD_BYTES], bits: 0 };
 
+    /// One whose answer is known.
+    pub fn of(passes: bool) -> Self {
+        Self { bits: u64::from(!passes), ..Self::PASSING }
+    }
+
     #[inline]
     pub fn start(filter: &'a [u8], hash: u64) -> Self {
+        Self::start_with(filter, hash, bits(hash))
+    }
+
+    /// For a hash whose [bits] are known.
+    #[inline]
+    pub fn start_with(filter: &'a [u8], hash: u64, bits: u64) -> Self {
         let (words, _) = filter.as_chunks::<WORD_BYTES>();
-        let (word, bits) = locate(hash, words.len());
+        let (word, _) = locate(hash, words.len());
         prefetch_line(filter, word * WORD_BYTES);
         Self { word: &words[word], bits }
     }
@@ -81,10 +92,16 @@ impl<'a> Probe<'a> {
     }
 }
 
+/// The word that a hash chooses among so many, and its bits there.
 #[inline]
-fn locate(hash: u64, words: usize) -> (usize, u64) {
-    let bits = (0..5).fold(0, |bits, nth| bits | 1 << ((hash >> (6 * nth)) & 63));
-    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+pub fn locate(hash: u64, words: usize) -> (usize, u64) {
+    ((((hash >> 32) * words as u64) >> 32) as usize, bits(hash))
+}
+
+/// They come from the low half, which every kind of filter has alike.
+#[inline]
+pub fn bits(hash: u64) -> u64 {
+    (0..5).fold(0, |bits, nth| bits | 1 << ((hash >> (6 * nth)) & 63))
 }
 
 #[cfg(test)]

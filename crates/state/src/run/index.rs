@@ -3,13 +3,15 @@
 //! It has only the start of a long key, and the rest is in the block. One that does not fit in
 //! memory is read [in pages](super::pages).
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tidemark_base::{Result, codec};
 
-use super::filter::{FilterKind, Probe};
+use super::filter::FilterKind;
+use super::keys::{head_of, is_exact};
 use super::section::Section;
 use super::{filter, malformed};
 use crate::order::compare;
@@ -40,9 +42,9 @@ impl Shape {
 pub struct Block {
     pub shape: Shape,
     pub offset: u64,
-    filter_offset: usize,
-    /// Where its first key starts, its last key starts, and its last key ends, in `Index::bounds`.
-    bounds: [usize; 3],
+    /// Where its first and last key are in `Index::bounds`, and their lengths.
+    bounds_offset: usize,
+    bound_bytes: [u16; 2],
 }
 
 impl Block {
@@ -50,28 +52,44 @@ impl Block {
         self.shape.keys.stored_bytes as usize + self.shape.values.stored_bytes as usize
     }
 
+    pub fn values_at(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.shape.values.stored_bytes)
+    }
+
+    pub fn keys_at(&self) -> Range<u64> {
+        self.values_at().end..self.offset + self.stored_bytes() as u64
+    }
+
     pub fn raw_bytes(&self) -> usize {
         self.shape.keys.raw_bytes as usize + self.shape.values.raw_bytes as usize
     }
+}
 
-    /// Asks whether a key with this hash passes its filter, among the run's `filters`.
-    #[inline]
-    pub fn probe<'a>(&self, filters: &'a [u8], hash: u64) -> Probe<'a> {
-        let hash = match self.shape.filter {
-            FilterKind::Absent => return Probe::PASSING,
-            FilterKind::Unmixed => filter::unmixed(hash),
-            FilterKind::Mixed => hash,
-        };
-        Probe::start(&filters[self.filter()], hash)
-    }
+/// What most look-ups need of a block. These lie apart, so that a search reads few lines of memory.
+#[derive(Clone, Copy)]
+struct Fence {
+    /// The head of its last key, in halves, which need no padding.
+    last: [u64; 2],
+    filter_offset: usize,
+}
 
-    /// Its place among the run's filters.
-    #[inline]
-    pub fn filter(&self) -> Range<usize> {
-        let keys =
-            if self.shape.filter != FilterKind::Absent { self.shape.entries as usize } else { 0 };
-        self.filter_offset..self.filter_offset + filter::size_bytes(keys)
+impl Fence {
+    #[inline(always)]
+    fn head(&self) -> u128 {
+        u128::from(self.last[0]) << 64 | u128::from(self.last[1])
     }
+}
+
+/// The [head](super::keys::Key::head) of a key as the index would have it.
+#[inline]
+pub fn bound_head(key: &[u8]) -> u128 {
+    head_of(bound_of(key))
+}
+
+/// Whether such a head alone shows that its key [is whole](is_whole).
+#[inline(always)]
+pub fn is_short(head: u128) -> bool {
+    is_exact(head) && usize::from(head as u8) < BOUND_BYTES
 }
 
 /// A block's first or last key as the index has it.
@@ -116,7 +134,9 @@ impl Totals {
 #[derive(Default)]
 pub struct Index {
     pub blocks: Vec<Block>,
+    fences: Vec<Fence>,
     bounds: Vec<u8>,
+    has_old_filters: bool,
     /// Up to the end of the stretch.
     pub totals: Totals,
 }
@@ -131,50 +151,88 @@ impl Index {
         let (start, first, last) = (self.bounds.len(), bound_of(first), bound_of(last));
         self.bounds.extend_from_slice(first);
         self.bounds.extend_from_slice(last);
-        let (bounds, totals) = ([start, start + first.len(), self.bounds.len()], &mut self.totals);
-        let block = Block {
-            shape,
-            offset: totals.blocks_bytes,
-            filter_offset: totals.filters_bytes,
-            bounds,
-        };
+        let (bound_bytes, totals) = ([first, last].map(|it| it.len() as u16), &mut self.totals);
+        let block = Block { shape, offset: totals.blocks_bytes, bounds_offset: start, bound_bytes };
+        let (head, filter_offset) = (head_of(last), totals.filters_bytes);
+        self.fences.push(Fence { last: [(head >> 64) as u64, head as u64], filter_offset });
+        self.has_old_filters |= shape.filter != FilterKind::Mixed;
         totals.blocks += 1;
         totals.widest_keys_bytes = totals.widest_keys_bytes.max(shape.keys.raw_bytes as usize);
         totals.blocks_bytes += block.stored_bytes() as u64;
-        totals.filters_bytes = block.filter().end;
+        if shape.filter != FilterKind::Absent {
+            totals.filters_bytes += filter::size_bytes(shape.entries as usize);
+        }
         totals.entries += u64::from(shape.entries);
         totals.deletes += u64::from(shape.deletes);
         self.blocks.push(block);
     }
 
+    #[inline]
     pub fn first_key(&self, block: &Block) -> &[u8] {
-        &self.bounds[block.bounds[0]..block.bounds[1]]
+        &self.bounds[block.bounds_offset..][..block.bound_bytes[0].into()]
     }
 
+    #[inline]
     pub fn last_key(&self, block: &Block) -> &[u8] {
-        &self.bounds[block.bounds[1]..block.bounds[2]]
+        let [first, last] = block.bound_bytes.map(usize::from);
+        &self.bounds[block.bounds_offset + first..][..last]
     }
 
     /// The first block, from the block `from` on, that reaches `key`, or that may if that is long.
     #[inline]
     pub fn find(&self, key: &[u8], from: usize) -> usize {
-        let key = bound_of(key);
-        let is_before = |block: &Block| compare(self.last_key(block), key).is_lt();
-        match self.blocks.get(from..).unwrap_or_default() {
-            [first, ..] if !is_before(first) => from,
-            rest => {
-                let mut end = 2;
-                while rest.get(end - 1).is_some_and(is_before) {
-                    end *= 4;
-                }
-                let start = end / 4;
-                from + start + rest[start..end.min(rest.len())].partition_point(is_before)
+        self.find_head(bound_head(key), || key, from)
+    }
+
+    /// The same for a key whose [head](bound_head) is known. That mostly settles it.
+    #[inline(always)]
+    pub fn find_head<'k>(&self, head: u128, key: impl Fn() -> &'k [u8], from: usize) -> usize {
+        let is_before = |number: usize| match self.fences[number].head().cmp(&head) {
+            Ordering::Equal if !is_exact(head) => {
+                compare(self.last_key(&self.blocks[number]), bound_of(key())).is_lt()
             }
+            order => order.is_lt(),
+        };
+        let (mut low, mut high, mut stride) = (from, self.fences.len(), 1);
+        while low < high {
+            let probe = (low + stride - 1).min(low + (high - low) / 2);
+            match is_before(probe) {
+                true => (low, stride) = (probe + 1, (stride * 2).min(high)),
+                false => high = probe,
+            }
+        }
+        low
+    }
+
+    /// The [head](bound_head) of a block's last key, if there is such a block.
+    #[inline(always)]
+    pub fn last_head(&self, block: usize) -> Option<u128> {
+        self.fences.get(block).map(Fence::head)
+    }
+
+    /// Where a block's filter lies among the run's, if it has one, and what it knows this hash as.
+    #[inline(always)]
+    pub fn filter(&self, block: usize, hash: u64) -> Option<(Range<usize>, u64)> {
+        let kind =
+            if self.has_old_filters { self.blocks[block].shape.filter } else { FilterKind::Mixed };
+        let end =
+            self.fences.get(block + 1).map_or(self.totals.filters_bytes, |it| it.filter_offset);
+        let at = self.fences[block].filter_offset..end;
+        match kind {
+            FilterKind::Absent => None,
+            FilterKind::Unmixed => Some((at, filter::unmixed(hash))),
+            FilterKind::Mixed => Some((at, hash)),
         }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.bounds.capacity() + self.blocks.capacity() * size_of::<Block>()
+        self.bounds.capacity() + self.blocks.capacity() * (size_of::<Block>() + size_of::<Fence>())
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.blocks.shrink_to_fit();
+        self.fences.shrink_to_fit();
+        self.bounds.shrink_to_fit();
     }
 
     /// A row for each block. A stored index is their number and then all rows, sealed.
@@ -208,6 +266,7 @@ impl Index {
     /// Adds the blocks of all of some stored rows.
     pub(super) fn push_rows(mut self, blocks: usize, mut rows: &[u8]) -> Result<Self> {
         self.blocks.reserve_exact(blocks.min(rows.len() / 8));
+        self.fences.reserve_exact(self.blocks.capacity());
         while !rows.is_empty() {
             rows = self.push_row(rows, None)?;
         }
@@ -229,7 +288,8 @@ impl Index {
     pub fn read(at: Range<u64>, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<Self> {
         let sealed = read(at.start, (at.end - at.start) as usize)?;
         let (blocks, rows) = codec::split::<usize>(codec::unseal(&sealed)?)?;
-        let index = Self::default().push_rows(blocks, rows)?;
+        let mut index = Self::default().push_rows(blocks, rows)?;
+        index.shrink_to_fit();
         index.totals.check(blocks, at.start).map(|()| index)
     }
 }

@@ -10,9 +10,11 @@
 //! header is `start << 3 | length`, or zero followed by the start, the length and the size of the
 //! whole key. Every sixteenth entry is a *restart*, whose patch is all of its key.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 
-use crate::order::{append, compare, copy, shared_back, shared_front};
+use crate::order::{append, compare, copy, shared_back, shared_front, word_from};
 use crate::prefetch::{prefetch, prefetch_line};
 
 const RESTART_ENTRIES: usize = if cfg!(test) { 3 } else { 16 };
@@ -39,6 +41,13 @@ static HEAD_MASKS: [u128; HEAD_BYTES + 1] = {
 #[inline(always)]
 pub fn is_exact(head: u128) -> bool {
     usize::from(head as u8) < HEAD_BYTES
+}
+
+/// As [`Key::head`].
+#[inline]
+pub fn head_of(key: &[u8]) -> u128 {
+    let [high, low] = [0, 8].map(|at| u128::from(word_from(key, at).swap_bytes()));
+    (high << 64 | low) & !0xff | key.len().min(HEAD_BYTES) as u128
 }
 
 /// One key, with room to patch it a word at a time.
@@ -80,8 +89,16 @@ impl Key {
     /// Replaces `len` bytes at `start` with the first of `word`.
     #[inline(always)]
     fn patch(&mut self, start: usize, len: usize, word: [u8; WORD_BYTES]) -> Option<()> {
-        let old = self.padded.get_mut(start..)?.first_chunk_mut()?;
         let kept = u64::MAX << (8 * len);
+        // The head is read next, which would wait for a store that covered only a part of its words.
+        if start + len <= HEAD_BYTES {
+            let old = self.padded.first_chunk_mut()?;
+            let [mask, word] = [!kept, u64::from_le_bytes(word) & !kept]
+                .map(|bits| u128::from(bits).wrapping_shl(8 * start as u32));
+            *old = (u128::from_le_bytes(*old) & !mask | word).to_le_bytes();
+            return Some(());
+        }
+        let old = self.padded.get_mut(start..)?.first_chunk_mut()?;
         *old = (u64::from_le_bytes(*old) & kept | u64::from_le_bytes(word) & !kept).to_le_bytes();
         Some(())
     }
@@ -121,12 +138,11 @@ impl KeyWriter {
         let (patch, tag) = (&key[start..end], value_bytes.map_or(0, |bytes| bytes + 1));
         self.entries += 1;
         if is_alike && start < 32 && (1..WORD_BYTES).contains(&patch.len()) {
-            let word = patch.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+            let word = word_from(key, start);
             self.bytes.push((start << 3 | patch.len()) as u8);
             push_number(&mut self.bytes, tag);
             self.bytes.extend_from_slice(&word.to_le_bytes());
             self.bytes.truncate(self.bytes.len() - WORD_BYTES + patch.len());
-            self.last.patch(start, patch.len(), word.to_le_bytes());
         } else {
             let header = [0, start, patch.len(), key.len(), tag];
             match key.len() | tag < 0x80 {
@@ -134,8 +150,8 @@ impl KeyWriter {
                 false => header.into_iter().for_each(|it| push_number(&mut self.bytes, it)),
             }
             append(&mut self.bytes, patch);
-            self.last.set(key);
         }
+        self.last.set(key);
         ascends
     }
 
@@ -308,7 +324,12 @@ impl KeyReader {
             }
             self.step(key)?;
         }
-        while !self.is_at_last() && compare(key.get(), target).is_lt() {
+        let head = head_of(target);
+        let is_before = |key: &Key| match key.head().cmp(&head) {
+            Ordering::Equal if !is_exact(head) => compare(key.get(), target).is_lt(),
+            order => order.is_lt(),
+        };
+        while !self.is_at_last() && is_before(key) {
             self.step(key)?;
         }
         Some(())

@@ -15,20 +15,24 @@ mod index;
 mod keys;
 mod pages;
 mod section;
+mod window;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
-use tidemark_base::{Code, Error, Result};
+use tidemark_base::{Code, Error, Result, codec};
 
 pub(crate) use builder::BLOCK_BYTES;
 pub use builder::RunBuilder;
 pub(crate) use cursor::{Contents, Cursor, Source};
-pub(crate) use index::{Index, Totals, is_whole};
+pub(crate) use index::{Index, Totals, bound_head, is_short, is_whole};
 pub(crate) use keys::is_exact;
 pub(crate) use pages::{MIN_PAGE_BYTES, Pages};
-pub(crate) use section::Section;
+
+/// A run of this size gives up its spare room where it lies.
+const MIN_SHRUNK_BYTES: usize = if cfg!(test) { 600 } else { 4 << 20 };
 
 /// Puts and deletes with distinct keys, in key order. Cheap to clone.
 #[derive(Clone)]
@@ -69,6 +73,15 @@ impl Run {
         Ok(Self { encoded, index, is_transient })
     }
 
+    /// Checks the blocks and filters of a run that has come from a disk.
+    pub(crate) fn check(&self) -> Result<()> {
+        for block in &self.index.blocks {
+            block.shape.check(&self.read_bytes(block.offset, block.stored_bytes())?)?;
+        }
+        let (offset, bytes) = self.index.totals.filters_extent();
+        codec::unseal(&self.read_bytes(offset, bytes)?).map(drop)
+    }
+
     /// The number of puts and deletes.
     pub fn len(&self) -> usize {
         self.index.totals.entries as usize
@@ -84,7 +97,12 @@ impl Run {
 
     /// The same run, without the room that its builder had to spare.
     pub(crate) fn trimmed(self) -> Self {
-        Self { encoded: Bytes::copy_from_slice(&self.encoded), ..self }
+        // An allocator may shrink a small block in name only.
+        let encoded = match self.encoded.len() < MIN_SHRUNK_BYTES {
+            true => Bytes::copy_from_slice(&self.encoded),
+            false => Vec::from(self.encoded).into_boxed_slice().into(),
+        };
+        Self { encoded, ..self }
     }
 
     pub(crate) fn encoded(&self) -> &Bytes {
@@ -97,7 +115,7 @@ impl Run {
 
     /// Visits every key with its value, or with `None` for a delete.
     pub fn for_each(&self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) -> Result<()> {
-        let mut cursor = Cursor::new(self.clone())?;
+        let mut cursor = Cursor::new(self.clone().into())?;
         while cursor.key().is_some() {
             let (key, value) = cursor.entry()?;
             visit(key, value);
@@ -112,12 +130,17 @@ impl Source for Run {
         Contents::Whole(self.index.clone())
     }
 
-    fn read_bytes(&self, offset: u64, bytes: usize) -> Result<Bytes> {
-        Ok(self.encoded.slice(offset as usize..offset as usize + bytes))
+    fn bytes(&self) -> u64 {
+        self.encoded.len() as u64
     }
 
-    fn read(&self, offset: u64, section: Section) -> Result<Bytes> {
-        self.read_bytes(offset, section.stored_bytes as usize)
+    fn slice(&self, at: Range<u64>) -> Option<Bytes> {
+        Some(self.encoded.slice(at.start as usize..at.end as usize))
+    }
+
+    fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        buffer.copy_from_slice(&self.encoded[offset as usize..][..buffer.len()]);
+        Ok(())
     }
 }
 

@@ -117,6 +117,17 @@ fn a_quiet_store_lets_the_logs_files_go_with_its_history() {
 }
 
 #[test]
+fn history_that_has_passed_gives_its_files_back_before_the_next_checkpoint() {
+    let mut harness = with_saved_history(30);
+    let (durable, before) = (harness.store.durable_position(), harness.links().len());
+    harness.run(Op::Maintain { versions_kept: 60 });
+    assert_eq!(harness.store.durable_position(), durable);
+    assert!(harness.links().len() < before, "{before} links");
+    harness.run(Op::Reopen);
+    assert_eq!(harness.count_damaged(), 0);
+}
+
+#[test]
 fn another_replica_gets_the_history_and_nothing_of_other_groups() {
     let mut harness = with_saved_history(30);
     for path in harness.store.checkpoint().unwrap().files {
