@@ -113,6 +113,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [freshness](freshness.md) | Shortening an epoch with idle cores, and what that costs |
 | [state-store](state-store.md) | Versions of view state as lists of layers |
 | [sealing](sealing.md) | Keeping closed buckets in columns, between the operators and the store |
+| [scattered-keys](scattered-keys.md) | Caching whole layers, small blocks, filters on disk, and giving history back sooner |
+| [one-merger](one-merger.md) | Followers that adopt the layers their leader has merged |
 | [view-reads](view-reads.md) | Seeks and sketches in place of indexes, and where a point read's time goes |
 | [archives](archives.md) | History of view state on disk, built and taken out |
 | [view-sql](view-sql.md) | Finding the SQL that views lacked, and judging their answers |

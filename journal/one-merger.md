@@ -1,0 +1,60 @@
+# One replica merges
+
+## The problem
+
+Three replicas each merged every change. With scattered keys a sieve drops nothing, and an entry is rewritten four or five times. On three nodes that was 17% of the profile.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Followers keep only their log, and take the leader's checkpoint | Not built. A follower could serve no read, a new leader would replay minutes, and the log could go only once the files had come. |
+| The leader logs its merges | Not built. Each layer would be written twice, and large entries would hold up epochs. |
+| Followers merge later and wider | Not built. It saves about a quarter, by arithmetic. |
+| The leader pushes each result | Not built. Copying a byte costs over half of merging it, so most passes must be skipped. |
+| **Followers pull the leader's stacks every three seconds** | Chosen. A follower is whole without them, so nothing that is saved depends on it. |
+
+An offer has a stack's merged layers and a frontier. The follower replaces its own layers up to that frontier. Its boundaries need not be the leader's: a layer that reaches back past the
+frontier only repeats what lies below it. So a follower can sieve what its dashboards read, and adopt all the same.
+
+Layers have random names, which the manifest keeps from format 6 on. Their checksums would have needed no new field, but stacks of hot keys have the same size every time, and 32 bits would collide.
+
+## Where it meets other features
+
+| event | what happens |
+|---|---|
+| A kill | Checkpoints and the log are as before. A half-fetched file is a stray, and goes at the next start. |
+| An abort | Only committed stacks are offered or replaced. |
+| A drop, `TRUNCATE` or a backfill | A stack that began after the frontier has no layer to replace, and takes nothing. |
+| A split | An offer from before the promotion is refused, since the arrangement's id then means another stack. |
+| Expiry | Deletes are entries like others. |
+| A rebuild or `recover` | A restored replica refuses offers from before its checkpoint. The checkpoint brings the names. |
+| A backup, and old epochs | They read versions, whose contents are the same. |
+| An upgrade | Nobody asks until format 6 is in force. The first round then copies each large stack whole, unpaced. |
+
+## Figures
+
+Three nodes, 400,000 meters under eight views, three partitions, 50,000 rows/s. One run of each, side by side on a busy machine, with one build in the `quick` profile.
+
+| for a row | each merges | one merges |
+|---|---|---|
+| CPU, µs | 28.3 | 25.3 |
+| Merging's share of the profile | 17% | 7% |
+| Bytes sent | 323 | 937 |
+| Bytes written | 850 | 997 |
+
+The second run then had a node killed in a wave and all nodes restarted, and its views equalled DuckDB's answers.
+
+**It saves a tenth of the CPU, and no disk.** Every replica must still write its log and its checkpoints, so the aim of 300 bytes needs fewer logged bytes. A follower probably writes more because it saves
+both the leader's small layers and its own sieve, where the leader makes those one. The traffic triples, which may cost more than the CPU where zones are billed for it.
+
+## Checks
+
+A model test runs three replicas at different paces, with changing leaders, aborts, promotions, restarts and adoptions that stop halfway. We planted four bugs, and it caught all: an offer taken after a promotion, one taken
+before its version was applied, one that left the lowest layer's dropped deletes above it, and a frontier that was one too late.
+
+## Before it is turned on
+
+- Run the history check and `scripts/all-faults` with `TIDEMARK_ADOPT_MERGES=on`, under a load whose stacks pass 256 KiB.
+- Measure freshness through a failover, where a new leader has about 30 unmerged layers, and in `dense`.
+- Pace large transfers as the courier does, and ask less often for stacks that nobody reads, which would send less.

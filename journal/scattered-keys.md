@@ -1,0 +1,99 @@
+# The store under scattered keys
+
+## The problem
+
+With ten million meters that each report now and then, an epoch brings about one row for each 16 KiB block. A merged layer of over 4 MiB was never in memory, so each look-up
+cleared two buffers, copied a whole block from the kernel and checked it. Without memory for filters, it did so in every layer.
+
+Three million meters under eight views, on one node with four partitions and 3 GiB, took 15 µs a row. By the profile:
+
+| part | share |
+|---|---|
+| Finding a key's block and asking its filter, in about twelve layers | 10% |
+| Searching blocks | 9% |
+| Copying, clearing and checking blocks | 13% |
+| Merging | 11% |
+| Fresh pages | 5% |
+
+So the store was about half, and it cannot reach ClickHouse's quarter by itself. The rest needs fewer look-ups and entries for a row.
+
+**All figures here are single runs, side by side, in the `quick` profile, on a machine at a load average of 60 to 200.** Two runs of one build differed by a tenth. Trust bytes and counts most.
+
+## What is cached
+
+| option | verdict |
+|---|---|
+| Map the files | Not built. Mapped pages count against `--memory`, and a failed read would be a signal and not `XX001`. |
+| A hash table of blocks, with LRU or CLOCK | Not built. Keys that are spread evenly over more than fits replace a block at nearly every miss, and every hit pays two more cache misses and a lock. |
+| **Whole layers, by how often look-ups enter them** | Chosen. A layer could already be in memory, on disk or both, so a hit costs nothing new. |
+
+A layer is loaded once reading its blocks has lately cost what loading it would, and only one that is twice as hot displaces it. The price is that a small hot part of a huge layer
+is not cached. It is read from the kernel's cache, in a 4 KiB block.
+
+A merge's result also stays in memory while there is room, since most are merged again before a checkpoint. It does so only if the disk could take the whole budget, so that no checkpoint is left without room.
+
+## What each change gains
+
+`examples/scattered.rs`: one partition, 800,000 keys, and nanoseconds for a row. A row probes a dimension, gets two values and writes three. Each line is against the code before it, in the same run.
+
+| change | budget, MiB | probe | two gets | upkeep |
+|---|---|---|---|---|
+| Cache, prefetching, and blocks of 4 KiB or 192 entries | 512 | 1,887 → 869 | 7,019 → 2,298 | |
+| The same, where nothing fits | 24 | 2,716 → 2,372 | 7,686 → 6,726 | |
+| Last keys in an array of their own, and blocks of 96 entries | 512 | 875 → 756 | 1,745 → 1,266 | |
+| The same, with filters read from the disk in pieces | 12 | 1,796 → 1,813 | 5,103 → 3,650 | |
+| Tiers of seven, and keys patched and compared by words | 512 | 735 → 792 | 1,262 → 1,329 | 1,534 → 1,421 |
+| Placing keys in blocks without a branch | 512 | 574 → 551 | 950 → 840 | |
+| **All, at 6,000 rows an epoch** | 512 | 914 → 551 | 2,812 → 840 | 1,431 → 1,108 |
+| **All, at 2,000** | 100 | 1,725 → 876 | 5,802 → 2,625 | 1,995 → 1,360 |
+
+The fifth and sixth lines are within the noise. Huge pages took another 15% off the gets, and a node of 8 GiB has those already. Merging a stack once its readers have paid for that was not measured alone.
+
+NODE_TABLE
+
+## Wrong guesses
+
+- **The cache would fill by itself.** In a node whose budget is under 512 MiB, history stayed in memory until three quarters were used, and the cache stops at five eighths. History that is on disk anyway now leaves at a half.
+  Large layers that nothing read held the rest, because only saved ones could be displaced.
+- **Prefetching would hide the misses.** Three fifths of the time of reading blocks is in the prefetch instruction itself, presumably waiting for page walks. So fewer lines count, and not earlier ones.
+- **Followers could simply merge less often.** By arithmetic that saves a quarter of their passes, and each pass is dearer. [Adopting](one-merger.md) saves nearly all.
+
+## History on disk
+
+One node took 70,000 rows/s under twelve views, with the default history. After 170 s it had 1.0 GB of state, and:
+
+| files | GB | why |
+|---|---|---|
+| The log, and links to it | 1.8 | 14 MB/s for about 130 s. History rests on the checkpoint before its oldest epoch, and a manifest held that until the next checkpoint. |
+| Runs | 1.4 | The state, and the merged layers of earlier checkpoints and of shortcuts |
+
+So the disk holds the log of a minute and two checkpoints' periods. It is bounded, but by 200 bytes a row that the store cannot shrink. Two things were changed:
+
+- A manifest is written again, with no data, once the history before one of its checkpoints has passed. That takes one period off.
+- A shortcut no longer keeps a replaced layer of over 4 MiB. For that stack it reads as the steps have it.
+
+DISK_LINE
+
+Not built: punching holes where a linked file has runs that history gives up, and shortening history on a disk that is nearly full. The second would break a promise to spare writers a refusal.
+
+## The prefilter, and the number of partitions
+
+The prefilter forgot its rare groups whenever their number passed a limit. A new time bucket passes it before any group has been met twice, so it forgot the busy ones too. Now it also waits for one
+cycle of the queue, unless it takes a quarter of the queue's memory.
+
+`small` for 40 s without readers, three clusters on the same eight busy cores:
+
+| | CPU, s for a million rows | epochs |
+|---|---|---|
+| Before | 42.0 | 129 |
+| With this page's changes, and others of the same hour | 39.9 | 123 |
+| And six partitions in place of twelve | 33.9 | 135 |
+
+The default is still twelve. Six are better here, but `dense` at its full rate and a node with scattered keys on many cores were not compared, and tests and scripts were not checked for what they assume of twelve.
+The change is the floor and the factor in `default_partitions`.
+
+## What is next
+
+- A look-up in memory still takes about 400 ns, in about ten layers. The floor is two or three cache misses.
+- A merge takes about 60 ns for each entry and pass. Decoding a block's keys into an array, and merging those, should halve that.
+- Scans get no scout where the index is paged, and stems get no filter where memory is short.
