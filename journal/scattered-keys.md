@@ -49,7 +49,22 @@ A merge's result also stays in memory while there is room, since most are merged
 
 The fifth and sixth lines are within the noise. Huge pages took another 15% off the gets, and a node of 8 GiB has those already. Merging a stack once its readers have paid for that was not measured alone.
 
-NODE_TABLE
+## In a node
+
+One node and eight views, with `meters.py`. The later build had the first four lines above, and not yet the mend of the first wrong guess below.
+
+| case | µs a row | kB read a row | reads a row | bytes written a row |
+|---|---|---|---|---|
+| 2.5M meters, 2.5 GiB, three partitions | 16.1 → 13.9 | 11.7 → 6.8 | 1.4 → 0.3 | 443 → 416 |
+| 1M meters at 70,000 rows/s, 4 GiB, the default history | 15.0 → 15.0 | 4.3 → 1.7 | 0.5 → 0.13 | 371 → 417 |
+| 2.5M meters, 256 MiB | 33.7 → 26.2 | 43 → 17 | 5.0 → 1.9 | 328 → 610 |
+| The same, with the page cache emptied ten times a second | 97 → 110 | 131 → 62 from the disk | 7.6 → 6.9 | 1,357 → 727 |
+| The same, cached, with meters in order | 11.1 → 13.1 | 0.7 → 2.0 | 0.1 → 0.4 | 518 → 545 |
+
+**Every target is missed.** These runs are scaled down to fit a shared disk, and an epoch touches most blocks of so few keys, which is where the change gains least. Ten million meters were not run.
+
+From the disk both builds took 8,000 rows/s, at 0.9 cores, of which three fifths were the kernel's. So announcing reads showed no gain there: the limit was the CPU of each read, and not waiting for it.
+Keys in order may lose, since a block from the log is now encoded again once, where it was copied. The bytes written in the two short runs depend on whether a large merge fell into them.
 
 ## Wrong guesses
 
@@ -72,7 +87,7 @@ So the disk holds the log of a minute and two checkpoints' periods. It is bounde
 - A manifest is written again, with no data, once the history before one of its checkpoints has passed. That takes one period off.
 - A shortcut no longer keeps a replaced layer of over 4 MiB. For that stack it reads as the steps have it.
 
-DISK_LINE
+Side by side, with a million meters under eight views for three minutes, the disk's peak fell from 3.56 to 3.14 GB, for 0.8 GB of state. Links fell from 1.2 to 0.64 GB, and runs rose from 1.6 to 1.7.
 
 Not built: punching holes where a linked file has runs that history gives up, and shortening history on a disk that is nearly full. The second would break a promise to spare writers a refusal.
 
