@@ -61,6 +61,9 @@ One node and eight views, with `meters.py`. The later build had the first four l
 | The same, with the page cache emptied ten times a second | 97 → 110 | 131 → 62 from the disk | 7.6 → 6.9 | 1,357 → 727 |
 | The same, cached, with meters in order | 11.1 → 13.1 | 0.7 → 2.0 | 0.1 → 0.4 | 518 → 545 |
 
+The final build was compared on the first case alone, and also had the owners' hash of each key's newest entries. It took 11.3 µs a row against 18.0, and read 2.2 kB against 11.8. The store was then
+about 27% of its profile: merging 13, look-ups 10, and copying and checking blocks 4. Its views equalled DuckDB's answers.
+
 **Every target is missed.** These runs are scaled down to fit a shared disk, and an epoch touches most blocks of so few keys, which is where the change gains least. Ten million meters were not run.
 
 From the disk both builds took 8,000 rows/s, at 0.9 cores, of which three fifths were the kernel's. So announcing reads showed no gain there: the limit was the CPU of each read, and not waiting for it.
