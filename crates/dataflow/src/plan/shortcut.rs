@@ -85,7 +85,7 @@ fn still_tasks(plan: &Plan) -> Vec<bool> {
                 Work::Import(_) | Work::Map(_) | Work::View(_) | Work::Union => true,
                 Work::Send(Sender::Rows(_)) | Work::Receive => true,
                 Work::Arrange(_) | Work::Reprobe(_) => true,
-                Work::Operator(it) => it.operator.sides().is_some() && !it.operator.follows_clock(),
+                Work::Operator(it) => it.operator.join().is_some(),
                 _ => false,
             };
             let follows = !task.inputs.is_empty() && task.inputs.iter().all(|&it| is_still[it]);

@@ -115,6 +115,26 @@ fn all_views_match_their_queries_in_one_cohort() {
 }
 
 #[test]
+fn only_an_epoch_that_changes_a_dimension_takes_all_seven_stages() {
+    let (mut world, mut random) = (halvard(1), Rng::with_seed(1));
+    (world.engine.is_unruly, world.engine.limits) = (false, <_>::default());
+    schema::views(HALVARD_VIEWS).iter().for_each(|(name, query)| world.create_view(name, query));
+    epoch(&mut world, 400);
+    for (changed, stages) in [("", 4), ("substations", 7), ("work_orders", 4), ("districts", 7)] {
+        let now = world.engine.now;
+        world.insert("readings", (0..100).map(|_| reading(&mut random, now)).collect());
+        match changed {
+            "substations" => world.insert(changed, vec![substation(&mut random, 1)]),
+            "districts" => world.insert(changed, vec![district(&mut random, 1)]),
+            "work_orders" => world.insert(changed, vec![work_order(&mut random, now)]),
+            _ => {}
+        }
+        world.commit_and_check(Duration::from_secs(1));
+        assert_eq!(world.engine.costs.stages.len(), stages, "with a change of {changed:?}");
+    }
+}
+
+#[test]
 fn views_created_and_dropped_under_load_match_their_queries() {
     for seed in crate::seeds(1) {
         let mut world = halvard(seed);
