@@ -76,6 +76,10 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [failover](failover.md) | Where a fault's seconds go: a lost zone, a restart, a slow node, and the clients' share |
 | [rounds](rounds.md) | What an epoch costs whatever its rows: packets, a forwarder, and queues that are never merged |
 | [replay](replay.md) | Replicating view state every epoch, against replaying it; both were built |
+| [hubs](hubs.md) | A hub for each zone, a digest that adds up, and four stages in place of seven |
+| [early-reading](early-reading.md) | Reading for the next epoch without a new commit rule |
+| [slowest-write](slowest-write.md) | What the oldest missing write waited for, and the questions for the next run of the fleet |
+| [spreading](spreading.md) | When a large cluster adds readers and partitions |
 | [fleet-rounds](fleet-rounds.md) | Where an epoch of 600 nodes waits: for slow machines more than for messages |
 | [fleet](fleet.md) | What broke at 600 nodes; direct fan-in against squads |
 | [small-writes](small-writes.md) | What a large cluster costs outside its views; triples with one leader |

@@ -1,0 +1,56 @@
+# The slowest write of each epoch
+
+## The problem
+
+A dashboard is as stale as the oldest write that it lacks. On 600 nodes the median write took 68 ms, and the oldest that an epoch missed took 213, or 912 in one epoch of a hundred.
+Between distant zones a few small writes took over 5 s. We found three causes.
+
+## The leader waited for its own disk
+
+That was the longest step in 416 of 576 sampled writes over 100 ms. A region's leader now applies what its two followers have synced.
+The Raft library will not count such entries as applied, so the replica has a cursor of its own. A checkpoint waits at a gate until the log has caught up.
+
+Twelve nodes took 960 writes a second, and each disk took 100 ms for a sync during a random 1% of the time. The builds ran in turn, twice, for 26 s.
+
+| ms | a write's p99 | freshness p99 |
+|---|---|---|
+| The leader waits | 125, 129 | 304, 277 |
+| It does not | 92, 92 | 233, 250 |
+
+The median write took 54 ms in all four. A checkpoint that skips the gate fails `CheckpointMeetsLog` in 3 of 12 seeds.
+We weighed letting a checkpoint be ahead of its log, and treating it at a start as one that was installed. It would need its term, which no machine stores.
+Partitions still wait, since their files link to places in the log.
+
+## Late rows waited for probes
+
+**This was found by reading, and its gain is not measured.** One Halvard write in 200 is late. Small ones ask for admission each time that they add up to 4,096 rows on their gateway, which is 3.7 times a second in all.
+A [probe](throttle.md) has no quota, so such a write waited for one or two epochs, about once in 16. And slow epochs can shrink the quota to one request each. With distant zones there were 1.4 epochs a second, so the
+requests would queue, which fits the writes of 5 s. That wait is in no trace, since it comes before the write is saved.
+
+One late row is now always admitted for 16 that the stream had in the last epoch. A larger write still waits for a quota, so that a probe stays a probe.
+
+## A large write also waited for its batch
+
+The hottest producers' writes take longest to send and to parse, and then waited up to 72 ms for a long period. From 64 KiB on they go at once. That is about 40 writes a second on the fleet. It is not measured.
+
+## What a small write costs
+
+On 15 nodes with 1,200 writes a second, 0.4.0 took about 290 µs in the batch thread, 390 in the Raft thread and 90 in the log. The batch thread's profile is flat: no function of ours has 0.3%, the
+kernel has 30%, and the C library 16%, mostly for allocating. So no local change gets near 0.4 ms.
+
+| option | state |
+|---|---|
+| Clients write to the leader | Built, as `SHOW node_id` and `tidemark bench --route`. A leader keeps the long period up to 375 writes a second. Its gain is not measured. |
+| The batch thread takes replies twice in a period, and not one by one | Not built. By estimate it saves 6%, and makes writes 12 ms slower. |
+| Two relays between gateways and leaders | Not built. It halves those messages, and puts two more machines in every write's way. |
+| No linger of 8 ms where all writes are local | Not built |
+
+## Questions for the fleet
+
+1. With default settings, how far do the p99 and the oldest missing write fall? Do writes of 5 s remain between distant zones?
+2. Are three hubs as quick as one forwarder where zones are near? In what share of the epochs are there four stages?
+3. Does `TIDEMARK_EARLY_READING=on` lower the p99, how often is its guess right under all 150 views, and what do its epochs cost in cores?
+4. How many cores does `--route` save, and what does it do to the slowest write?
+5. With 100 million meters and `TIDEMARK_SPREADING=on`, when does the split come, how stale are views meanwhile, and what rate follows?
+6. What makes the first ten seconds stale? Here a starved cluster of 51 nodes fell apart as its load began, with hundreds of handshakes timing out. The start did the same.
+   Each gateway dials each leader at its first write to it, which is 120,000 handshakes on the fleet.
