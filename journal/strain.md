@@ -39,15 +39,19 @@ Single runs of optimized builds, each cluster on two cores of a machine with a l
 | fault | 0.4.0, in earlier runs | just before | now |
 |---|---|---|---|
 | One node's reads take 20 ms, under 150 views | 25 and 54 s | 42 s | 1.4 s |
-| One zone of six nodes has a fifth of the bandwidth that it needs | 24 to 51 s | 8.8 s | 3.2 s, then 0.2 s |
+| One zone of six nodes has a fifth of the bandwidth that it needs | 24 to 51 s | 8.8 s | 3.2 and 2.3 s, then 0.2 s |
 | A node with clients is stopped for 190 of every 200 ms | 10 s, at 3% of a core | | 4.8 s, then 0.2 s |
+| All of one node's reads hang for 25 s | 45 s, for one read of 35 s | | 1.6 s, and 2.8 s afterwards |
+| One of six nodes is dead, and another stalls | 6.3 s, lasting | | 4.3 s, then 0.6 s |
+| The link between just two nodes has 2 Mbit/s | 11 s | | 6.7 s |
 | A read through a node that is 150 ms away, at the median | 2.0 s | 1.83 s | 0.34 s |
 
-The last is from a lock for each epoch in `cluster/src/lookup.rs`, where there was one for all. The second and third miss the aim of 3 s. The thin zone's nodes took 2.4 s to find
+The last is from a lock for each epoch in `cluster/src/lookup.rs`, where there was one for all. Four of the others miss the aim of 3 s. In its worse run, the thin zone's nodes took 2.4 s to find
 themselves sick, as a round trip is known only once it has ended. The stalling node's own clients left only when it turned them away.
 
 ## What is left
 
+- A thin link between two nodes is not mended. Freshness recovered after 8 s, and then rose again. That was not traced.
 - **The fleet has not run with this.** That leads follow stolen time is shown only in the simulator. The margin of 15% is a guess.
 - A request that is under way when its node is overwhelmed is not ended, and waited up to 20 s behind the thin link.
 - A partition whose three replicas are all strained stays where it is.
