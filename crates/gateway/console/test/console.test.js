@@ -1,7 +1,7 @@
 // The console, as a user meets it. The tests share one cluster, and the last one damages it.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { after, test } from "node:test";
 import { browser, cluster, createTopic, lockedNode, otherSite, starve } from "./nodes.js";
@@ -297,7 +297,7 @@ test("a text that is stopped after its commit is reported as saved", async (cont
     .fill(`DROP MATERIALIZED VIEW stopped; CREATE MATERIALIZED VIEW filling AS ${slow}`);
   await page.getByRole("button", { name: "Run" }).click();
   while (!(await post(page, "SELECT * FROM stopped")).error) await page.waitForTimeout(50);
-  const cancel = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DROP%filling%'`;
+  const cancel = `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'CREATE%filling%'`;
   await post(page, cancel);
   assert.match(await page.locator("main").getByRole("alert").innerText(), /^40003: /);
   assert.equal(await page.getByText("rolled back").count(), 0);
@@ -571,11 +571,15 @@ test("a view over a plain one has its lineage, and a chart of finite numbers", a
 test("only a text with a password is hidden among the statements", async (context) => {
   const page = await open(context, `${url}/#/sql`);
   const own = "SELECT query FROM pg_stat_activity WHERE pid = pg_backend_pid()";
-  const grant = `GRANT SELECT ON cut TO bo; ${own}`;
-  await run(page, grant);
-  assert.equal(await card(page, "1 row").locator("td").innerText(), grant);
-  await run(page, `ALTER ROLE bo PASSWORD 'for a test'; ${own}`);
-  assert.equal(await card(page, "1 row").locator("td").innerText(), "ALTER ROLE");
+  const [grant, alter] = ["GRANT SELECT ON cut TO bo", "ALTER ROLE bo PASSWORD 'for a test'"];
+  // Of a script, only the running statement is shown.
+  await run(page, `${alter}; ${own}`);
+  assert.equal(await card(page, "1 row").locator("td").innerText(), own);
+  /** @param {string} sql */
+  const shown = (sql) =>
+    `${execFileSync("psql", ["-XAtq", nodes[0]?.sql ?? "", "-c", sql])}`.trim();
+  assert.equal(shown(`${grant}; ${own}`), `${grant}; ${own}`);
+  assert.equal(shown(`${alter}; ${own}`), "ALTER ROLE");
 });
 
 test("a draft outlives a new password and a reload, unless it sets a password", async (context) => {
