@@ -67,3 +67,11 @@ All of 150 passed with this rule. They had 229 restores, 99 kills, 292 replaceme
 The check first judged its view by the epoch's time alone, which is wrong after an epoch that leaves the view behind. Accepting any clock that
 never goes back would pass one that stands still for no reason. Reading the view at every epoch would miss those that faults hide. So
 `system.epoch_errors` lists the views that each epoch left stopped, and the check works out the one right clock from that.
+
+## Is the audit as strict as it was?
+
+A model that had not written it compared `keeping/lives/clocks/audit.rs` with that of release 0.3.0. One thing had been eased. A view used to have to equal its query over all that its source had shown, held rows included.
+Since a new view gets no held rows, it now has one start, before which it takes nothing, and the audit accepted any start in a range. A view must keep to one start for life, so that part is sound.
+
+But the range began at the last epoch that had been *audited*, which happens after one step in five, and pauses take up to 1.5 s. A view that wrongly took the rows held in that stretch would have passed.
+The range now begins at the last epoch before the view's own statement. Seeds 0 to 14 pass with that. No fault was planted to see it fail.

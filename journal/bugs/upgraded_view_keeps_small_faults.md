@@ -21,6 +21,6 @@ The script first seemed to hold for this too, but only because both of its views
 
 **Cost.** A view of that shape from 0.3.0 is fenced until it has been backfilled or accepted, even if no time was ever infinite.
 
-**Test.** `a_view_of_format_4_is_recalled_just_if_it_overlooks_an_infinite_time` (views) demands a fence exactly where the old and the new graph answer differently. It has not been run without the fix.
+**Test.** `a_view_of_format_4_is_recalled_just_if_it_overlooks_an_infinite_time` (views) demands a fence exactly where the old and the new graph answer differently. It has not been run without the fix. The script, with a view of the real 0.3.0, fails on 0.4.0 and holds now.
 
 **Left.** A replacement that keeps its history may go on under the old rules, if the new ones make other groups. It then keeps this fault, as it would that of any other recall. That was read in `rules_for`, and not tried.
