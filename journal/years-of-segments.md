@@ -11,6 +11,9 @@ lists may take 384 MiB, would have refused inserts before half of the brief's 88
 | Every list counted twice, for a checkpoint's copy. A node has 60 regions and saves a few at a time. | Only the eight longest count twice. | about 2,500 |
 | Every segment had its own copy of each column's name and type, and every column was charged for bounds of text. | One shared copy of each definition, and text is charged where there is some. | about 1,450 |
 
+The first two figures are worked out from the types' sizes. With 150,000 segments of ten columns in one region, a process grew by
+1,117 bytes for each, and was charged 1,288 (`costs_by_the_number_of_segments`). Inserts and a restart were not run at that length.
+
 No stored byte changes. This is a constant factor: the lists still do not spill, and a checkpoint still writes a region's whole
 list. Merging closed days by key, with lists in pages, is not built.
 
@@ -29,5 +32,7 @@ PyArrow on the three columns of doubles in the analysts' history, a million rows
 So most of the gap was a dictionary that overflowed, and not the type. Decimals would save another 14%. But each object would
 have its own scale, and a reader that takes its schema from the first file would round the others. Naming such columns apart
 would turn that into an error, and break every program that reads objects as one table. Doubles stay doubles.
+
+On a running node, 4.3 million of those readings took **3.81 bytes a row, against 6.05** in release 0.4.0, with the same totals.
 
 The price is that a lookup in an object reads a larger dictionary, and that scans undo Zstandard. Neither was timed.
