@@ -40,7 +40,10 @@ Three of Halvard's stages move a rollup's dimension and repair its lost extremes
 We had planned to have the readers' Ends tell which tables were written. It was simpler to let any partition object in the first stage, by a letter to all: that also covers its own backlogs and a new plan.
 
 **A wrong guess.** The first version saved one stage and not three, which the recorded phases showed at once. Most dimensions are a join of two tables, and we had taken only joins that views read from as still.
-A test now holds the Halvard views to four stages. Its gain in time is not measured.
+A test now holds the Halvard views to four stages.
+
+On the rig, whose six views need three stages, 50 of 53 epochs took the short schedule. Beside a run without it, the exchanges took 42 ms in place of 93, and the epoch 185 in place of 216.
+**Freshness showed no gain:** its p50 was 545 ms against 532, and its p99 1,069 against 1,222. The machine was busier during the short run, whose readers and reads were slower too.
 
 An epoch that changes a dimension still has seven stages, and that is one in 20 to 50. So the 99th percentile gains only from the epoch before it.
 
