@@ -139,6 +139,8 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [stopping](stopping.md) | Stopping work, and what a connection may hold |
 | [queries](queries.md) | Where to cut a plan, and keeping analysts away from epochs |
 | [query-stages](query-stages.md) | Holding each stage in place of pipelining |
+| [history-scans](history-scans.md) | Reading less of a stream, and aggregates, sorts and windows that use its order |
+| [long-queries](long-queries.md) | Keeping an epoch for a day, scans in rounds, and a class for short scans |
 | [query-balance](query-balance.md) | Trading a scan's work, windows in ranges, and small queries beside large ones |
 | [gateway](gateway.md) | PostgreSQL's protocol and transactions in front of one write |
 | [one-commit](one-commit.md) | A transaction commits once, and its name covers all of it |

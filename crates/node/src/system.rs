@@ -67,6 +67,7 @@ impl Conditions {
         let bounds = self.on(column).map(|test| match test {
             Test::Between { low, high } => (number(low.as_ref()), number(high.as_ref())),
             Test::OneOf(values) => (number(values.iter().min()), number(values.iter().max())),
+            Test::Ranges(_) => (None, None),
         });
         let (lows, highs): (Vec<_>, Vec<_>) = bounds.unzip();
         lows.into_iter().flatten().fold(i64::MIN, i64::max)

@@ -2,13 +2,13 @@
 //!
 //! Queries never run on the node's own threads, and theirs have lower priority, so that the kernel
 //! serves epochs and writes first. Cheap ones have threads to themselves and no queue. The others
-//! share threads of still lower priority, and are admitted in order of arrival, lookups apart from
-//! scans: first as queries on their gateway, and then as tasks on each node.
+//! are admitted by class: first as queries on their gateway, and then as tasks on each node. Lookups and
+//! short scans share threads of lower priority, and long scans have the lowest.
 //!
 //! `turns` keeps long scans from filling those queues' slots, and `stopping` from taking all the threads.
 //!
-//! A scan that is joined with other tables may turn out to read only a few keys. So if it would have
-//! to wait it first runs *on trial*, from a queue of its own, until it comes to a wide stage.
+//! A scan may turn out to read only a few keys or a short span of time. So if it would have to wait it
+//! first runs *on trial*, from a queue of its own, until it comes to a long stage.
 
 use std::sync::Arc;
 
@@ -25,8 +25,8 @@ use datafusion::prelude::SessionConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_base::env::STACK_BYTES;
+use tidemark_base::release::Since;
 use tidemark_base::{Code, Error, Result, Stop};
-use tidemark_catalog::Kind;
 use tidemark_node::{Node, Snapshot};
 use tidemark_sql::{counted_set, error, evaluate_constant, external, ordered_set};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -41,12 +41,17 @@ use crate::schemas::RefreshSchemas;
 use crate::spill::Factory;
 use crate::tables::{Source, visit};
 use crate::turns::Turns;
-use crate::{Rows, metering, packing, prune, stopping};
+use crate::{Rows, metering, packing, prune, scan, stopping};
 
 /// A query that reads no more rows than this is cheap, whatever it does with them.
 pub(crate) const CHEAP_ROWS: u64 = 200_000;
 const FOREGROUND_NICENESS: i32 = 4;
+/// The kernel gives such a thread four times the share of a long scan's, and an eighth of an epoch's.
+const SHORT_NICENESS: i32 = 9;
 const BACKGROUND_NICENESS: i32 = 15;
+/// A short scan gives each thread at most so many rows, and each node one for so many bytes of memory.
+const SHORT_ROWS: u64 = 4 << 20;
+const SHORT_ROW_BYTES: usize = 64;
 const MAX_PARTITIONS: usize = 16;
 /// What one partition of a scan should be able to count on.
 const PARTITION_BYTES: usize = 32 << 20;
@@ -66,9 +71,22 @@ pub(crate) enum Class {
     /// tables only at given keys or times.
     Lookup,
     Scan,
+    /// A stage of a scan that is little work for each node.
+    Short(Since<6>),
 }
 
 impl Class {
+    /// That of a scan's stage that reads few rows. Without a join's key, even those may take long.
+    pub(crate) fn for_short(plan: &LogicalPlan) -> Self {
+        let mut multiplies = false;
+        visit(plan, |node| multiplies |= matches!(node, LogicalPlan::Join(join) if !has_key(join)));
+        match Since::require("a short scan") {
+            _ if multiplies => Self::Scan,
+            Ok(since) => Self::Short(since),
+            Err(_) => Self::Lookup,
+        }
+    }
+
     pub(crate) fn of(plan: &LogicalPlan, node: &Node, snapshot: Option<&Snapshot>) -> Self {
         let (mut conditions, mut scans, mut rows) = (Vec::new(), Vec::new(), 0u64);
         let mut multiplies = false;
@@ -122,23 +140,20 @@ impl Class {
     }
 }
 
-/// Whether the keys of its small tables could confine all of a scan's large ones.
-pub(crate) fn may_be_narrow(plan: &LogicalPlan, snapshot: &Snapshot) -> bool {
-    let (mut has_small, mut is_wide) = (false, false);
+/// Whether a scan's only large tables are streams, which its bounds and keys may confine.
+pub(crate) fn may_be_short(plan: &LogicalPlan, snapshot: &Snapshot) -> bool {
+    let mut is_wide = false;
     visit(plan, |node| match node {
         LogicalPlan::TableScan(scan) => match Source::of(scan) {
-            Some(Source::Relation(it)) if snapshot.estimated_rows(it.id) <= CHEAP_ROWS => {
-                has_small = true
-            }
             Some(Source::Relation(it)) => {
-                is_wide |= !matches!(it.kind, Kind::Stream { shard_by: Some(_) })
+                is_wide |= !it.is_stream() && snapshot.estimated_rows(it.id) > CHEAP_ROWS
             }
             _ => is_wide = true,
         },
         LogicalPlan::Join(join) => is_wide |= !has_key(join),
         _ => {}
     });
-    has_small && !is_wide
+    !is_wide
 }
 
 fn has_key(join: &Join) -> bool {
@@ -153,6 +168,7 @@ fn is_ordinals(plan: &LogicalPlan) -> bool {
 pub(crate) struct Lanes {
     cheap: Lane,
     lookups: Lane,
+    short_scans: Lane,
     scans: Lane,
     pub(crate) trials: Turns,
     runtimes: Vec<Runtime>,
@@ -195,17 +211,20 @@ impl Lanes {
         let partitions = cores.min(affordable).clamp(1, MAX_PARTITIONS);
         let scans = (affordable / partitions).clamp(2, 2 + cores / 8);
         // Each thread keeps some of what it frees, which a small node cannot afford many times.
-        let background = runtime("query-scan", cores.min(affordable).max(2), BACKGROUND_NICENESS)?;
+        let threads = cores.min(affordable).max(2);
+        let short = runtime("query-short", threads, SHORT_NICENESS)?;
+        let background = runtime("query-scan", threads, BACKGROUND_NICENESS)?;
         let turns = |slots| Turns::new(slots, node.query_budget(), foreground.handle());
-        let queued = |partitions, slots| {
-            Lane::new(&background, &environment, partitions, Some([slots; 2].map(turns)))
+        let queued = |runtime, partitions, slots| {
+            Lane::new(runtime, &environment, partitions, Some([slots; 2].map(turns)))
         };
         Ok(Self {
             cheap: Lane::new(&foreground, &for_cheap, 1, None),
-            lookups: queued(partitions.min(4), 2 * cores),
-            scans: queued(partitions, scans),
+            lookups: queued(&short, partitions.min(4), 2 * cores),
+            short_scans: queued(&short, partitions, scans),
+            scans: queued(&background, partitions, scans),
             trials: turns(scans * TRIALS_PER_SCAN),
-            runtimes: vec![foreground, background],
+            runtimes: vec![foreground, short, background],
         })
     }
 
@@ -214,6 +233,7 @@ impl Lanes {
             Class::Cheap => &self.cheap,
             Class::Lookup => &self.lookups,
             Class::Scan => &self.scans,
+            Class::Short(_) => &self.short_scans,
         }
     }
 }
@@ -336,6 +356,11 @@ impl Context {
         self.most_bytes.map_or(all, |bytes| (bytes / PARTITION_BYTES).clamp(1, all))
     }
 
+    /// The most rows that a short scan reads on a node.
+    pub(crate) fn short_rows(&self) -> u64 {
+        (SHORT_ROWS * self.partitions() as u64).min((self.memory_bytes() / SHORT_ROW_BYTES) as u64)
+    }
+
     pub(crate) fn pieces(&self) -> Pieces {
         if self.is_frugal() { Pieces::Frugal } else { Pieces::Usual }
     }
@@ -363,9 +388,11 @@ impl Context {
         });
         let (state, task) = (narrowed.as_deref().unwrap_or(state), &self.task);
         let streams = async {
-            let plan = hiding::hide_sort_keys(packing::pack_group_keys(hiding::hide_list_items(
-                plan.clone(),
-            )?)?)?;
+            // For few rows, it would take longer to plan than it saves.
+            let plan =
+                if self.class == Class::Cheap { plan.clone() } else { scan::fuse(plan.clone())? };
+            let plan =
+                hiding::hide_sort_keys(packing::pack_group_keys(hiding::hide_list_items(plan)?)?)?;
             let plan = hiding::measure_ranges(metering::meter_repeats(plan)?)?;
             let plan = stopping::guard_conditions(hiding::short_circuits(plan)?)?;
             let plan = hiding::name_join_keys(plan)?;
@@ -376,6 +403,7 @@ impl Context {
                 stopping::guard_operators(physical)?,
                 task,
                 self.pieces(),
+                crate::ordered::has_filters(&plan),
             )?;
             execute_stream_partitioned(physical, task.clone())
         };

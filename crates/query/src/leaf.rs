@@ -21,6 +21,7 @@ use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
 };
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_base::{Error, Result, stop};
 use tidemark_sql::batch::{batch_of, size_bytes};
@@ -131,9 +132,9 @@ impl Collected {
 }
 
 /// Batches that take work to make. Other tasks are let in after each.
-pub(crate) fn yielding(
-    batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
-) -> Rows {
+pub(crate) fn yielding<T: Send + 'static>(
+    batches: impl Iterator<Item = T> + Send + 'static,
+) -> BoxStream<'static, T> {
     let pause = |batch| async {
         tokio::task::yield_now().await;
         batch

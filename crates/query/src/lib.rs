@@ -20,6 +20,7 @@ mod leaf;
 mod loads;
 mod memory;
 mod metering;
+mod ordered;
 mod own_rows;
 mod packing;
 mod patience;

@@ -23,6 +23,7 @@ use tidemark_sql::repeats::{self, RESULT_COPIES, Tally, tallying};
 
 use crate::batching::{self, Pieces};
 use crate::leaf::Leaf;
+use crate::ordered::{self, Ready};
 
 /// A window copies the rows that it keeps into one batch.
 const COPIES: usize = 2;
@@ -56,32 +57,48 @@ pub(crate) fn meter_repeats(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Also [bounds](batching) the other operators' batches. It is one pass, as each hides its inputs.
-pub(crate) fn meter_operators(plan: Plan, task: &Arc<TaskContext>, pieces: Pieces) -> Result<Plan> {
-    let metered = plan.transform_up(|node| {
-        if makes_series(&node)? {
-            let input = batching::in_pieces(node.children()[0], task, SERIES_BATCH_ROWS);
-            return replace_children_if_necessary(node, vec![input]).map(Transformed::yes);
+pub(crate) fn meter_operators(
+    plan: Plan,
+    task: &Arc<TaskContext>,
+    pieces: Pieces,
+    windows_have_filters: bool,
+) -> Result<Plan> {
+    let own = task.clone();
+    let ready: Ready = Arc::new(move |node| Ok(metered(node, &own, pieces)?.data));
+    let all = plan.transform_up(|node| {
+        let by_partitions =
+            || ordered::by_partitions(&node, task, ready.clone()).filter(|_| !windows_have_filters);
+        match ordered::by_runs(&node, task, pieces, ready.clone()).or_else(by_partitions) {
+            Some(quicker) => Ok(Transformed::yes(quicker)),
+            None => metered(node, task, pieces),
         }
-        if !node.is::<WindowAggExec>() && !node.is::<BoundedWindowAggExec>() {
-            return batching::bound(node, task, pieces);
-        }
-        let meter = |_| {
-            let memory = MemoryConsumer::new("a window").register(task.memory_pool());
-            Mutex::new(Meter { rows: 0, repeated_bytes: 0, repeats: memory.new_empty(), memory })
-        };
-        let partitions = node.properties().partitioning.partition_count();
-        let meters: Arc<[_]> = (0..partitions).map(meter).collect();
-        let (input, schema) = (node.children()[0], node.schema());
-        let mut results = schema.fields().iter().skip(input.schema().fields().len());
-        let gives_text = results.any(|result| can_be_long(result.data_type()));
-        let input =
-            batching::in_pieces(input, task, if gives_text { TEXT_BATCH_ROWS } else { usize::MAX });
-        let input = watched(input, task, meters.clone(), Meter::enter);
-        let window = replace_children_if_necessary(node, vec![input])?;
-        let window = if gives_text { tallied(window, task, meters.clone()) } else { window };
-        Ok(Transformed::yes(watched(window, task, meters, Meter::leave)))
     });
-    Ok(metered?.data)
+    Ok(all?.data)
+}
+
+fn metered(node: Plan, task: &Arc<TaskContext>, pieces: Pieces) -> Result<Transformed<Plan>> {
+    if makes_series(&node)? {
+        let input = batching::in_pieces(node.children()[0], task, SERIES_BATCH_ROWS);
+        return replace_children_if_necessary(node, vec![input]).map(Transformed::yes);
+    }
+    if !node.is::<WindowAggExec>() && !node.is::<BoundedWindowAggExec>() {
+        return batching::bound(node, task, pieces);
+    }
+    let meter = |_| {
+        let memory = MemoryConsumer::new("a window").register(task.memory_pool());
+        Mutex::new(Meter { rows: 0, repeated_bytes: 0, repeats: memory.new_empty(), memory })
+    };
+    let partitions = node.properties().partitioning.partition_count();
+    let meters: Arc<[_]> = (0..partitions).map(meter).collect();
+    let (input, schema) = (node.children()[0], node.schema());
+    let mut results = schema.fields().iter().skip(input.schema().fields().len());
+    let gives_text = results.any(|result| can_be_long(result.data_type()));
+    let input =
+        batching::in_pieces(input, task, if gives_text { TEXT_BATCH_ROWS } else { usize::MAX });
+    let input = watched(input, task, meters.clone(), Meter::enter);
+    let window = replace_children_if_necessary(node, vec![input])?;
+    let window = if gives_text { tallied(window, task, meters.clone()) } else { window };
+    Ok(Transformed::yes(watched(window, task, meters, Meter::leave)))
 }
 
 fn makes_series(node: &Plan) -> Result<bool> {

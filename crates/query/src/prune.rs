@@ -21,6 +21,10 @@ pub(crate) fn storage_filter(relation: &Relation, conjuncts: &[Expr]) -> Filter 
     let mut conditions = Vec::<Condition>::new();
     for (column, test) in conjuncts.iter().filter_map(test) {
         let Ok(column) = schema.index_of(&column.name) else { continue };
+        // The bounds of doubles are not their values.
+        if schema.field(column).data_type().is_floating() {
+            continue;
+        }
         let mut earlier = conditions.iter_mut().filter(|it| it.column == column);
         // Two bounds as one test are tried in one pass, and rule out more.
         let is_joined = earlier.any(|earlier| match (&mut earlier.test, &test) {

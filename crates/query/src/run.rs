@@ -1,7 +1,7 @@
 //! One run of a statement: admission, attempts, and the way of its rows to the client.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinError;
 
 use crate::explain::{Explain, Stage};
-use crate::lanes::{Class, Lane, may_be_narrow};
+use crate::lanes::{Class, Lane, may_be_short};
 use crate::leaf::{keeping, relabel};
 use crate::loads::Confinement;
 use crate::registry::Entry;
@@ -44,6 +44,9 @@ const IDLE_TURN: Duration = Duration::from_millis(100);
 /// So many constant rows are computed by the caller. A driver's batch is an INSERT for each row, and
 /// going to a query thread and back would be most of its time.
 const MAX_INLINE_ROWS: usize = 100;
+
+/// A long scan lets shorter ones go first for about ten times as long as it would take alone.
+const YIELDED_NS_PER_ROW: u64 = 100;
 
 /// Ends a trial. No client sees it.
 const NEEDS_TURN: Code = Code(*b"53T00");
@@ -69,6 +72,8 @@ pub(crate) struct Context {
     pub(crate) sizes: tokio::sync::OnceCell<Vec<crate::system::Row>>,
     is_frugal: AtomicBool,
     is_on_trial: AtomicBool,
+    /// What each node would read of the stage that ended its trial.
+    long_rows: AtomicU64,
     waits: memory::Waits,
     snapshot: Option<Arc<Snapshot>>,
 }
@@ -100,6 +105,7 @@ impl Context {
             sizes: Default::default(),
             is_frugal,
             is_on_trial,
+            long_rows: 0.into(),
             snapshot,
         })
     }
@@ -127,10 +133,11 @@ impl Context {
         self.waits.get_or_init(|| self.workspace.patience.clone());
     }
 
-    /// Fails if the query has yet to wait for a scan's turn.
-    pub(crate) fn check_may_scan(&self) -> Result<()> {
+    /// Fails if the query has yet to wait for its turn to scan so many rows on each node.
+    pub(crate) fn check_may_scan(&self, rows: u64) -> Result<()> {
+        self.long_rows.store(rows, Relaxed);
         match self.is_on_trial.load(Relaxed) {
-            true => Err(NEEDS_TURN.error("the query reads more than a few keys")),
+            true => Err(NEEDS_TURN.error("the query reads many rows")),
             false => Ok(()),
         }
     }
@@ -246,6 +253,7 @@ fn spawn(
     let workspace = engine.workspaces.of(entry.id);
     let (sender, mut receiver) = mpsc::channel(RESULT_BATCHES);
     let run = async move {
+        let (query, epoch) = (entry.id, snapshot.clone());
         let run = async {
             // Constants are folded here, which can take as long as any other expression.
             let plan = applied(&prepared, &parameters, snapshot.as_deref())?;
@@ -253,7 +261,12 @@ fn spawn(
                 .finish_in_lane()
                 .await
         };
-        prepared.session.within_limits(&engine.role_queues, std::pin::pin!(run)).await
+        let run = std::pin::pin!(run);
+        tokio::select! {
+            biased;
+            outcome = prepared.session.within_limits(&engine.role_queues, run) => outcome,
+            never = retaining::keep_readable(&engine, query, epoch.as_deref(), &prepared.reads) => match never {},
+        }
     };
     let task = interest.stop.during(|| interest.engine.lanes.of(Class::Cheap).spawn(run));
     // The client has a batch in hand until it asks for the next.
@@ -350,17 +363,9 @@ impl Run {
 
     /// It is called on the threads of cheap queries.
     async fn finish_in_lane(self) -> Result<()> {
-        let (context, prepared) = (self.context.clone(), self.prepared.clone());
-        let run = async {
-            match context.class {
-                Class::Cheap => self.finish().await,
-                _ => context.lane().spawn(self.finish()).await,
-            }
-        };
-        tokio::select! {
-            biased;
-            outcome = run => outcome,
-            never = retaining::keep_readable(&context, &prepared.reads) => match never {},
+        match self.context.class {
+            Class::Cheap => self.finish().await,
+            _ => self.context.clone().lane().spawn(self.finish()).await,
         }
     }
 
@@ -399,7 +404,7 @@ impl Run {
             return;
         }
         let is_on_trial = context.class == Class::Scan
-            && context.snapshot().is_ok_and(|snapshot| may_be_narrow(plan, snapshot));
+            && context.snapshot().is_ok_and(|snapshot| may_be_short(plan, snapshot));
         context.is_on_trial.store(is_on_trial, Relaxed);
         *turn = if is_on_trial { &context.engine.lanes.trials } else { turns }.wait().await;
     }
@@ -432,7 +437,10 @@ impl Run {
         self.entry.requeue();
         self.turn = None;
         if let Some(turns) = &self.context.lane().turns {
-            self.turn = turns.wait().await;
+            let rows = self.context.long_rows.load(Relaxed) / self.context.partitions() as u64;
+            self.turn = turns
+                .wait_behind(Duration::from_nanos(rows.saturating_mul(YIELDED_NS_PER_ROW)))
+                .await;
         }
         self.entry.admit(&self.context);
         self.attempt().await

@@ -2,8 +2,10 @@
 //!
 //! Most of such a read's time would go on passing it from thread to thread. So it is done in one
 //! piece: by the caller if the rows are in memory, and else by one thread that may wait for the disk.
-//! Only plain columns and comparisons are taken, so that it cannot take long. Whatever turns out to
+//! Only comparisons, and plain columns or one row of [totals](Totals), are taken, so that it cannot take long. Whatever turns out to
 //! be too large, or fails, starts again on the [direct path](crate::direct).
+
+mod totals;
 
 use std::sync::Arc;
 
@@ -22,6 +24,7 @@ use tidemark_sql::batch::batch_of;
 use tidemark_sql::{Arguments, compile};
 use tidemark_state::StateRead;
 
+use self::totals::Totals;
 use crate::Engine;
 use crate::direct::window;
 use crate::lanes::Class;
@@ -41,6 +44,8 @@ pub(crate) struct SmallRead {
     condition: Option<Expr>,
     /// The places among those of the result's columns.
     outputs: Vec<usize>,
+    /// Given if the result is computed from those instead.
+    totals: Option<Totals>,
     /// How many rows are skipped, and then given.
     window: (usize, usize),
 }
@@ -61,7 +66,8 @@ impl SmallRead {
             plan => (plan, (0, usize::MAX)),
         };
         let LogicalPlan::Projection(wanted) = plan else { return None };
-        let (plan, condition) = match &*wanted.input {
+        let aggregate = totals::aggregate_below(wanted);
+        let (plan, condition) = match &**aggregate.map_or(&wanted.input, |it| &it.input) {
             LogicalPlan::Filter(filter) => (&*filter.input, Some(&filter.predicate)),
             plan => (plan, None),
         };
@@ -75,15 +81,24 @@ impl SmallRead {
             Expr::Alias(alias) => place(alias.expr.try_as_col()?),
             expr => place(expr.try_as_col()?),
         });
-        let outputs: Vec<_> = outputs.collect::<Option<_>>()?;
+        let outputs: Vec<_> = match aggregate {
+            Some(it) => {
+                it.aggr_expr.iter().flat_map(Expr::column_refs).map(place).collect::<Option<_>>()?
+            }
+            None => outputs.collect::<Option<_>>()?,
+        };
         let tested = condition.iter().flat_map(|it| it.column_refs()).map(place);
         let mut projection = [outputs.clone(), tested.collect::<Option<_>>()?].concat();
         projection.sort_unstable();
         projection.dedup();
         let fields = plan.schema().as_arrow().project(&projection).ok()?;
+        let schema = DFSchema::try_from_qualified_schema(scan.table_name.clone(), &fields).ok()?;
+        let totals =
+            aggregate.map_or(Some(None), |it| Totals::of(it, &wanted.expr, &schema).map(Some))?;
         Some(Self {
             relation: relation.id,
-            schema: DFSchema::try_from_qualified_schema(scan.table_name.clone(), &fields).ok()?,
+            schema,
+            totals,
             condition: condition.cloned(),
             outputs: outputs.iter().map(|it| projection.partition_point(|at| at < it)).collect(),
             projection,
@@ -149,10 +164,15 @@ impl Opened {
             let kept = kept.into_array(rows.num_rows()).ok()?;
             rows = filter_record_batch(&rows, kept.as_boolean_opt()?).ok()?;
         }
-        let skipped = rows.num_rows().min(*skip);
-        let count = (rows.num_rows() - skipped).min(*fetch);
-        let columns = outputs.iter().map(|&place| rows.column(place).slice(skipped, count));
-        batch_of(schema, columns.collect(), count).ok()
+        let (columns, all) = match &self.statement.totals {
+            Some(totals) => (totals.of_rows(&rows)?, 1),
+            None => {
+                (outputs.iter().map(|&place| rows.column(place).clone()).collect(), rows.num_rows())
+            }
+        };
+        let skipped = all.min(*skip);
+        let count = (all - skipped).min(*fetch);
+        batch_of(schema, columns.iter().map(|it| it.slice(skipped, count)).collect(), count).ok()
     }
 }
 

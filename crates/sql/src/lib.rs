@@ -31,10 +31,10 @@ pub use bind::{
 pub use datafusion::sql::sqlparser;
 pub use error::{error, external, refusal, too_many_rows};
 pub use functions::{
-    Fails, Function, Phase, as_texts, canonical, canonical_numerics, counted_set, exact_aggregates,
-    extreme, infinite_key, interpolate, is_measured, is_recomputed, mark_if_cut, measured, opaque,
-    ordered_set, percentile_cont, ranking, recomputed, repeats, round_times, running_text,
-    time_key, with_finite_key,
+    Accumulate, Fails, Function, Phase, TimeGrain, as_texts, canonical, canonical_numerics,
+    counted_set, exact_aggregates, extreme, infinite_key, interpolate, is_measured, is_recomputed,
+    mark_if_cut, measured, opaque, ordered_set, percentile_cont, ranking, recomputed, repeats,
+    round_times, running_text, time_key, with_finite_key,
 };
 pub use lower::{
     Arguments, compile, converted, drop_repeated_keys, evaluate_constant, failing, fenced, folded,

@@ -98,7 +98,8 @@ pub fn unpack<T, F: Fn(u64) -> T>(
     }
 }
 
-fn unpack_group(packed: &[u8], width: u8, group: &mut [u32; GROUP]) {
+#[inline]
+pub fn unpack_group(packed: &[u8], width: u8, group: &mut [u32; GROUP]) {
     if packed.len() >= packed_bytes(GROUP, width) {
         BitPacker1x::new().decompress(packed, group, width);
     } else {
@@ -109,7 +110,7 @@ fn unpack_group(packed: &[u8], width: u8, group: &mut [u32; GROUP]) {
 }
 
 #[inline]
-fn unpack_wide(packed: &[u8], index: usize, width: u8) -> u64 {
+pub fn unpack_wide(packed: &[u8], index: usize, width: u8) -> u64 {
     let bit = index * usize::from(width);
     let rest = &packed[bit / 8..];
     let window = match rest.first_chunk() {

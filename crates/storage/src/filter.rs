@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use arrow::array::{Array, AsArray, PrimitiveArray};
 use arrow::compute::{max, max_string, min, min_string};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Int16Type, Int32Type,
-    Int64Type, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Float64Type, Int16Type,
+    Int32Type, Int64Type, TimestampMicrosecondType,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,14 +36,33 @@ pub enum Test {
         high: Option<Value>,
     },
     OneOf(Vec<Value>),
+    /// Of [`Value::Int`]s, ascending and apart, each with both its ends. It never leaves its node.
+    #[serde(skip)]
+    Ranges(Vec<(i64, i64)>),
 }
 
 /// A value in its column's own Arrow representation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Value {
-    /// An integer, a date's days or a timestamp's microseconds.
+    /// An integer, a date's days, a timestamp's microseconds or a double's [rank](rank_of).
     Int(i64),
     Text(String),
+}
+
+/// A number that orders as SQL orders doubles: both zeros are one, and NaN is above all else.
+#[inline]
+pub fn rank_of(double: f64) -> i64 {
+    let magnitude = double.abs().to_bits() as i64;
+    match double {
+        _ if double.is_nan() => f64::INFINITY.to_bits() as i64 + 1,
+        _ if double < 0.0 => -magnitude,
+        _ => magnitude,
+    }
+}
+
+/// A double that has this rank.
+pub fn of_rank(rank: i64) -> f64 {
+    f64::from_bits(rank.unsigned_abs() | u64::from(rank < 0) << 63)
 }
 
 impl Value {
@@ -72,6 +91,13 @@ impl Test {
             Self::OneOf(values) => {
                 values.iter().any(|v| !v.is_below(least) && !greatest.is_below(v))
             }
+            Self::Ranges(ranges) => {
+                let (Value::Int(least), Value::Int(greatest)) = (least, greatest) else {
+                    return true;
+                };
+                let next = ranges.get(ranges.partition_point(|(_, high)| high < least));
+                next.is_some_and(|(low, _)| low <= greatest)
+            }
         }
     }
 
@@ -82,9 +108,17 @@ impl Test {
             Self::Between { low: Some(low), high: Some(high) } if low == high => {
                 Some(std::slice::from_ref(low))
             }
-            Self::Between { .. } => None,
+            Self::Between { .. } | Self::Ranges(_) => None,
         }
     }
+}
+
+/// What is known of a piece's column of [`Value::Int`]s without reading it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Extent {
+    pub least: i64,
+    pub greatest: i64,
+    pub may_have_nulls: bool,
 }
 
 /// What is known of the values, other than NULL, of some rows of a column.
@@ -97,6 +131,13 @@ pub(crate) enum Bounds {
 
 impl Bounds {
     pub fn of(array: &dyn Array) -> Self {
+        if let Some(doubles) = array.as_primitive_opt::<Float64Type>() {
+            // A rank does not tell one NaN from another, and an expression might.
+            if doubles.values().iter().fold(false, |any, it| any | it.is_nan()) {
+                return Self::Unknown;
+            }
+            return IntegerBounds.run(&doubles.unary::<_, Int64Type>(rank_of));
+        }
         let Some(text) = array.as_string_opt::<i32>() else {
             return with_integers(array, IntegerBounds).unwrap_or(Self::Unknown);
         };

@@ -63,7 +63,7 @@ pub use entry::{
     watch_names_entry,
 };
 pub use expiry::{Remains, Summarize};
-pub use filter::{Condition, Filter, Test, Value};
+pub use filter::{Condition, Extent, Filter, Test, Value, of_rank, rank_of};
 pub use guests::{IDENTITY_COLUMNS, guests_of, identities};
 pub use home::{all_at_home, homes, map_keys};
 pub use intents::{Intent, MOVE_LIFE};

@@ -14,7 +14,7 @@ use tidemark_base::{Error, Position, RegionId, Result, RowSet, WriteAt};
 use tidemark_catalog::Relation;
 
 use crate::cold::ColdPiece;
-use crate::filter::{Bounds, Condition, Filter, Probe};
+use crate::filter::{Bounds, Condition, Extent, Filter, Probe, Value};
 use crate::guests;
 use crate::intents::Deleted;
 use crate::rows::{Part, batch_of, decode_column};
@@ -201,6 +201,31 @@ impl Piece {
             Contents::Object(cold) => cold.object.trailer.object_bytes(),
             Contents::Tail(parts) => parts.iter().map(|(_, it)| it.encoded_bytes() as u64).sum(),
         }
+    }
+
+    /// The bounds of one of the table's own columns. If [all its rows](Self::known_rows) are in the
+    /// piece, some have these very values. Does not touch the disk.
+    pub fn extent(&self, table: &Relation, column: usize) -> Option<Extent> {
+        (column < table.columns.len()).then_some(())?;
+        let column = if self.holds_guests() { guests::column(table, column) } else { column };
+        let ((least, greatest), may_have_nulls) = match &self.contents {
+            Contents::Segment(segment) => {
+                let column = segment.info.columns.get(column)?;
+                let Bounds::Between(Value::Int(least), Value::Int(greatest)) = column.bounds else {
+                    return None;
+                };
+                ((least, greatest), column.has_nulls)
+            }
+            Contents::Object(ColdPiece { object, .. }) => {
+                let is_time = table.time_column.map(|it| match self.holds_guests() {
+                    true => guests::column(table, it),
+                    false => it,
+                }) == Some(column);
+                (object.bounds.of(column)?, !is_time || object.newest.is_none())
+            }
+            Contents::Tail(_) => return None,
+        };
+        Some(Extent { least, greatest, may_have_nulls })
     }
 
     /// Whether any row can pass the filter. Does not touch the disk.

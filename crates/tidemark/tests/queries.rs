@@ -10,6 +10,8 @@ mod funnels;
 mod harness;
 #[path = "queries/narrow_reads.rs"]
 mod narrow_reads;
+#[path = "queries/scans.rs"]
+mod scans;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -332,6 +334,31 @@ async fn a_query_outlives_a_silent_or_dead_node() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_scan_of_many_rounds_counts_each_row_once_whatever_befalls_its_nodes() {
+    let mut cluster = start("3", LITTLE_MEMORY).await;
+    let (single, coordinator) = (load(&cluster).await, cluster.coordinator().await);
+    let (client, victim) = (cluster.connect(coordinator).await, (coordinator + 1) % 3);
+    let slow = "SELECT count(*), sum(length(md5((id + g)::text)) * id::bigint)
+        FROM f, generate_series(1, 200) g";
+    let answer = expected(&single, "SELECT 200 * count(*), 200 * 32 * sum(id) FROM f").await;
+    let pause = async |ms| tokio::time::sleep(Duration::from_millis(ms)).await;
+    let faults = async {
+        pause(500).await;
+        cluster.nodes[victim].signal(Signal::SIGSTOP);
+        pause(3500).await;
+        cluster.nodes[victim].signal(Signal::SIGCONT);
+    };
+    assert_eq!(tokio::join!(rows(&client, slow), faults).0.unwrap(), answer);
+    // It is given no work for a while after it was late.
+    let (client, other) = (cluster.connect(victim).await, (coordinator + 2) % 3);
+    let kill = async {
+        pause(1500).await;
+        cluster.kill(&[other]).await;
+    };
+    assert_eq!(tokio::join!(rows(&client, slow), kill).0.unwrap(), answer);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_abandoned_query_stops_everywhere() {
     let mut cluster = start("3", "1GiB").await;
     load(&cluster).await;
@@ -375,25 +402,36 @@ async fn a_join_stops_within_a_batch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_join_that_reads_few_keys_does_not_wait_for_scans() {
+async fn a_scan_of_few_keys_or_a_short_span_does_not_wait_for_long_ones() {
     let cluster = start("3", LITTLE_MEMORY).await;
     let (single, client) = (load(&cluster).await, cluster.connect(0).await);
+    let table = "CREATE TABLE long (day date, v int) WITH (time_column = 'day')";
+    client.batch_execute(table).await.unwrap();
+    for day in 1..=24 {
+        let fill =
+            format!("INSERT INTO long SELECT '2020-01-{day}', 1 FROM generate_series(1, 250000)");
+        client.batch_execute(&fill).await.unwrap();
+    }
     let await_queued = async |query: &str| {
         let listed =
             format!("SELECT 1 FROM system.queries WHERE state = 'queued' AND sql = '{query}'");
         eventually("it is queued", async || rows(&client, &listed).await.unwrap().pop()).await
     };
-    let mut cancels = Vec::new();
-    // So little memory has room for two scans, and for four more once those have run long.
-    for _ in 0..7 {
+    let narrow = "SELECT count(*), sum(h.v) FROM h JOIN d ON d.k = h.k WHERE d.g = 7";
+    let short = "SELECT count(*) FROM h JOIN d ON d.k = h.v";
+    let answers = (expected(&single, narrow).await, expected(&single, short).await);
+    let (mut cancels, other) = (Vec::new(), cluster.connect(0).await);
+    // So little memory has room for two scans, and for four more once those have run long. After that
+    // two begin every seven seconds, so some of these wait for about a minute.
+    for _ in 0..23 {
         let scanner = cluster.connect(0).await;
         cancels.push(scanner.cancel_token());
         tokio::spawn(async move { rows(&scanner, ENDLESS).await });
     }
     await_queued(ENDLESS).await;
-    let narrow = "SELECT count(*), sum(h.v) FROM h JOIN d ON d.k = h.k WHERE d.g = 7";
-    assert_eq!(rows(&client, narrow).await.unwrap(), expected(&single, narrow).await);
-    let (wide, other) = ("SELECT count(*) FROM h JOIN d ON d.k = h.v", cluster.connect(0).await);
+    let found = tokio::try_join!(rows(&client, narrow), rows(&other, short)).unwrap();
+    assert_eq!(found, answers);
+    let wide = "SELECT sum(v) FROM long";
     let make_way = async {
         await_queued(wide).await;
         for token in cancels {
@@ -401,7 +439,7 @@ async fn a_join_that_reads_few_keys_does_not_wait_for_scans() {
         }
     };
     let (answer, ()) = tokio::join!(rows(&other, wide), make_way);
-    assert_eq!(answer.unwrap(), expected(&single, wide).await);
+    assert_eq!(answer.unwrap(), ["6000000"]);
 }
 
 async fn assert_nothing_is_left(cluster: &Cluster) {

@@ -290,6 +290,7 @@ impl Source {
             let least = match test {
                 Test::Between { low, .. } => low.as_ref(),
                 Test::OneOf(values) => values.iter().min(),
+                Test::Ranges(_) => None,
             };
             Some(*column) == self.stream.time_column && least > Some(&Value::Int(time))
         };

@@ -16,7 +16,7 @@ use super::launch::Launch;
 use crate::lanes::{CHEAP_ROWS, Class};
 use crate::prune;
 use crate::run::Context;
-use crate::scan::plan_read;
+use crate::scan::{plan_read, sampled_rows};
 use crate::task::dispatch::MAX_DIRECT_TASKS;
 use crate::task::hash::BUCKETS;
 use crate::task::pile::Trade;
@@ -32,6 +32,8 @@ const FURTHER_WORKER_BYTES: u64 = 1 << 30;
 const MAX_SHARE_BYTES: u64 = 32 << 20;
 /// A hash table or a sort takes several times its rows, and other queries run too.
 const WORKING_PER_ROW_BYTE: usize = 12;
+/// A row of an earlier stage takes about as long as this many that are scanned.
+const HELD_ROW_COST: u64 = 8;
 
 pub(crate) struct Fragment {
     pub(crate) plan: LogicalPlan,
@@ -49,6 +51,8 @@ pub(crate) enum Ground {
         units: Vec<u32>,
         /// It reads few rows, or only some keys.
         is_narrow: bool,
+        /// It is narrow, or its bounds leave each node a moment's work.
+        is_short: bool,
         bounds_time: bool,
         /// Nothing in the plan can rely on one task reading all of a region.
         is_divisible: bool,
@@ -115,9 +119,35 @@ impl Fragment {
         };
         let is_stream = relation.is_stream();
         let is_divisible = is_stream && keys.0.is_empty() && units.len() > 1;
-        let ground = Ground::Tables { is_stream, units, is_narrow, bounds_time, is_divisible };
+        let ground = Ground::Tables {
+            is_stream,
+            units,
+            is_narrow,
+            is_short: is_narrow,
+            bounds_time,
+            is_divisible,
+        };
         let plan = LogicalPlan::TableScan(TableScan { fetch: None, ..scan });
         Ok(Self { plan, keys, ground, inputs: Vec::new(), method: Method::Together })
+    }
+
+    /// Finds whether a scan is short, and else ends its query's trial.
+    pub(crate) fn weigh(
+        &mut self,
+        context: &Context,
+        scan: &TableScan,
+        relation: &Relation,
+    ) -> Result<()> {
+        let tasks = self.tasks(context)? as u64;
+        let Ground::Tables { units, is_short: is_short @ false, .. } = &mut self.ground else {
+            return Ok(());
+        };
+        let sampled = (context.class == Class::Scan && relation.is_stream())
+            .then(|| sampled_rows(context, relation, &scan.filters, units));
+        let rows = sampled.flatten();
+        *is_short = rows.is_some_and(|rows| rows / tasks <= context.short_rows());
+        let rows = rows.unwrap_or(context.snapshot()?.estimated_rows(relation.id));
+        if *is_short { Ok(()) } else { context.check_may_scan(rows / tasks) }
     }
 
     /// A fragment that reads the buckets of a stage that was held by `keys`.
@@ -176,7 +206,7 @@ impl Fragment {
     pub(crate) fn launch(mut self, context: &Arc<Context>, sink: Sink) -> Result<Arc<Launch>> {
         let (mut class, mut spreads, mut trades) = (context.class, false, false);
         let (over, units) = match std::mem::replace(&mut self.ground, Ground::Buckets) {
-            Ground::Tables { is_stream, units, is_narrow, bounds_time, is_divisible } => {
+            Ground::Tables { is_stream, units, is_narrow, is_short, bounds_time, is_divisible } => {
                 let is_fleet = context.engine.node.placement()?.nodes() > MAX_SPREAD_NODES;
                 spreads = class == Class::Scan
                     && if is_fleet { !is_narrow && !bounds_time } else { is_stream || !is_narrow };
@@ -184,12 +214,22 @@ impl Fragment {
                 let ends_first = matches!(sink, Sink::Hold { .. })
                     || matches!(self.plan, LogicalPlan::Aggregate(_) | LogicalPlan::Sort(_));
                 trades = is_divisible && spreads && !is_narrow && ends_first;
-                class = if is_narrow && class == Class::Scan { Class::Lookup } else { class };
+                class = match class {
+                    Class::Scan if is_narrow => Class::Lookup,
+                    Class::Scan if is_short => Class::for_short(&self.plan),
+                    other => other,
+                };
                 (if is_stream { Over::Regions } else { Over::Partitions }, units)
             }
             Ground::Buckets => {
                 let (shares, workers) = self.share_buckets(context);
                 let units = (0..shares.len() as u32).collect();
+                let rows = self.inputs.iter().fold(0, |all: u64, it| all.saturating_add(it.0.rows));
+                if class == Class::Scan
+                    && rows / workers.len() as u64 <= context.short_rows() / HELD_ROW_COST
+                {
+                    class = Class::for_short(&self.plan);
+                }
                 (Over::Buckets { shares, workers }, units)
             }
         };
@@ -211,6 +251,7 @@ impl Fragment {
             reply_bytes: 0,
             spreads,
             trade: trades.then(|| Trade { id: env::random(), nodes: Vec::new() }),
+            round: None,
         };
         let inputs = self.inputs.into_iter().map(|(held, _)| held).collect();
         Launch::new(context, job, units, &self.plan, inputs)
@@ -294,12 +335,8 @@ impl Fragment {
 /// That is the same for all stages of a query, so that they share their connections.
 /// This node is left out if it could not spill, since it would be its own only stand-in.
 fn pick_workers(context: &Context, count: usize) -> Vec<NodeId> {
-    let (own, suspects) = (context.engine.node.id(), context.engine.suspects.list());
-    let mut others = context.engine.node.live_nodes();
-    others.retain(|node| *node != own && !suspects.contains(node));
-    if let Ok(placement) = context.engine.node.placement() {
-        others.retain(|node| !placement.is_shunned(*node));
-    }
+    let (own, mut others) = (context.engine.node.id(), context.engine.fit_nodes());
+    others.retain(|node| *node != own);
     let start = context.id as usize % others.len().max(1);
     others.rotate_left(start);
     let has_room = || Room::at(context.engine.node.scratch_dir()).check(1).is_ok();

@@ -324,15 +324,20 @@ impl Ground {
     /// Adds the regions of another scan.
     fn extend(&mut self, other: Self) {
         if let (
-            Self::Tables { units, is_narrow, bounds_time, .. },
+            Self::Tables { units, is_narrow, is_short, bounds_time, .. },
             Self::Tables {
-                units: more, is_narrow: is_other_narrow, bounds_time: bounds_other, ..
+                units: more,
+                is_narrow: is_other_narrow,
+                is_short: is_other_short,
+                bounds_time: bounds_other,
+                ..
             },
         ) = (self, other)
         {
             units.extend(more);
             units.sort_unstable();
             units.dedup();
+            *is_short &= is_other_short;
             (*is_narrow, *bounds_time) =
                 (*is_narrow && is_other_narrow, *bounds_time && bounds_other);
         }

@@ -10,7 +10,7 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use tidemark_base::{Error, Result};
+use tidemark_base::{Error, Result, release};
 use tidemark_sql::{compile, error};
 
 use super::fragment::Fragment;
@@ -21,7 +21,7 @@ use crate::memory::LAST_MERGE;
 use crate::run::Context;
 use crate::task::dispatch::{self, Finished};
 use crate::task::holdings::FETCHES_AT_ONCE;
-use crate::task::{Job, Over, Share, Sink, blocks, pile};
+use crate::task::{Job, Over, Share, Sink, blocks, parts, pile};
 use crate::{Engine, Rows};
 
 /// What all the replies of a stage may hold, if memory is ample, and the bounds for one of them.
@@ -33,6 +33,8 @@ pub(crate) struct Launch {
     job: Job,
     pub(crate) units: Vec<u32>,
     pub(crate) stage: Arc<Stage>,
+    /// Its tasks sort all their rows, so more results would take more memory at once.
+    sorts: bool,
     _inputs: Vec<Arc<Held>>,
 }
 
@@ -94,7 +96,7 @@ impl Fragment {
     }
 }
 
-/// The results of tasks that trade. If a lot is amiss, those that traded are replaced by `again`.
+/// The results of tasks that trade, beside the release of format 5. If a lot is amiss, those that traded are replaced by `again`.
 async fn audited(
     engine: Arc<Engine>,
     again: Job,
@@ -148,7 +150,8 @@ impl Launch {
             place = format!("on {nodes} node(s), over {} {kind}, {sink}", units.len());
         }
         let stage = context.add_stage(place, plan);
-        Ok(Arc::new(Self { context: context.clone(), job, units, stage, _inputs: inputs }))
+        let sorts = matches!(plan, LogicalPlan::Sort(sort) if sort.fetch.is_none());
+        Ok(Arc::new(Self { context: context.clone(), job, units, stage, sorts, _inputs: inputs }))
     }
 
     pub(crate) fn start(&self, units: &[u32]) -> Result<BoxStream<'static, Result<Finished>>> {
@@ -160,6 +163,14 @@ impl Launch {
             *tasks = shares.len();
         }
         let Some(trade) = &mut job.trade else { return dispatch::start(engine, job, shares) };
+        if release::in_force() >= 6 {
+            return Ok(parts::start(
+                engine,
+                job,
+                units.to_vec(),
+                if self.sorts { 0 } else { all_bytes },
+            ));
+        }
         trade.nodes = shares.keys().copied().collect();
         let results = dispatch::start(engine, job.clone(), shares)?;
         let audited = audited(engine.clone(), Job { trade: None, ..job }, results);

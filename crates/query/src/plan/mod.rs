@@ -11,7 +11,7 @@ mod estimate;
 pub(crate) mod fragment;
 mod held;
 pub(crate) mod hiding;
-mod hints;
+pub(crate) mod hints;
 mod inlining;
 mod joins;
 mod keys;
@@ -20,12 +20,13 @@ mod order;
 pub(crate) mod percentile;
 mod preserving;
 mod recursion;
+mod rollups;
 pub(crate) mod rules;
 mod seams;
 mod shared;
 mod simplify;
 mod subqueries;
-mod two_phase;
+pub(crate) mod two_phase;
 mod windows;
 
 use std::sync::Arc;
@@ -100,6 +101,7 @@ async fn hold_bound(context: &Arc<Context>, bound: LogicalPlan) -> Result<Logica
 fn plan_parts(context: &Arc<Context>, bound: LogicalPlan) -> BoxFuture<'_, Result<Part>> {
     async move {
         let plan = subqueries::remove(context, recursion::remove(context, bound).await?).await?;
+        let plan = rollups::hold_finest(context, plan).await?;
         let plan = draws::pin(plan).and_then(aggregates::compute_lists_below).map_err(error)?;
         let plan = match aggregates::prepare(plan).map_err(error)? {
             Transformed { data, transformed: false, .. } => data,
@@ -305,6 +307,11 @@ impl Part {
         let on_nodes =
             |fragment: Fragment, size| Self { place: Place::Nodes(Box::new(fragment)), size };
         let keys = match &node {
+            LogicalPlan::Aggregate(aggregate)
+                if percentile::is_of_each_key(context, aggregate, self.size) =>
+            {
+                aggregate.group_expr.iter().cloned().map(Expr::unalias).collect()
+            }
             LogicalPlan::Aggregate(aggregate) => match two_phase::split(aggregate, &fragment)? {
                 None => aggregate.group_expr.iter().cloned().map(Expr::unalias).collect(),
                 Some(phases) => {
@@ -445,7 +452,7 @@ pub(crate) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result
 }
 
 /// These values of a plan's rows, under the names and types of another plan's columns.
-fn renamed(
+pub(crate) fn renamed(
     plan: LogicalPlan,
     values: Vec<Expr>,
     like: &DFSchema,
@@ -474,14 +481,12 @@ fn scanned(context: &Arc<Context>, scan: TableScan) -> Result<Part> {
     let (schema, reader, estimated_rows) = (source.schema(), context.clone(), size.rows as u64);
     let source = match source {
         Source::Relation(relation) => {
-            let fragment = Fragment::scan(context, scan.clone(), &relation)?;
-            if matches!(fragment.ground, Ground::Tables { is_narrow: false, .. }) {
-                context.check_may_scan()?;
-            }
+            let mut fragment = Fragment::scan(context, scan.clone(), &relation)?;
+            fragment.weigh(context, &scan, &relation)?;
             let Some(units) = fragment.local_units(context)? else {
                 return Ok(Part { place: Place::Nodes(Box::new(fragment)), size });
             };
-            let scan = Scan { context: reader, relation, units, estimated_rows, pile: None };
+            let scan = Scan::new(reader, relation, units, estimated_rows, None);
             provider_as_source(Arc::new(scan))
         }
         Source::System(table, drafted) => {

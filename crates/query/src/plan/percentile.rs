@@ -8,7 +8,37 @@ use arrow::datatypes::{Float64Type, Int64Type};
 use datafusion::common::ScalarValue;
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::error::Result;
-use datafusion::logical_expr::{Accumulator, AggregateUDF, Volatility, create_udaf};
+use datafusion::logical_expr::{
+    Accumulator, Aggregate, AggregateUDF, Expr, LogicalPlan, Volatility, create_udaf,
+};
+
+use super::estimate::Estimate;
+use crate::run::Context;
+use crate::tables::{Source, visit};
+
+/// What a row takes while it waits for the next stage, with room for the estimate to be wrong.
+const HELD_ROW_BYTES: f64 = 32.0;
+
+/// Whether these are percentiles for each value of a stream's `shard_by`, of rows that fit in the nodes'
+/// memory. Such a group has few equal values, so counting them takes longer than sending them all.
+pub(crate) fn is_of_each_key(context: &Context, aggregate: &Aggregate, input: Estimate) -> bool {
+    let is_percentile = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.func.name() == "percentile_cont");
+    if !aggregate.aggr_expr.iter().any(is_percentile) || context.is_frugal() {
+        return false;
+    }
+    let mut has_key = false;
+    visit(&aggregate.input, |node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(Source::Relation(stream)) = Source::of(scan)
+            && let Some(key) = stream.shard_by()
+        {
+            let mut keys = aggregate.group_expr.iter().filter_map(Expr::try_as_col);
+            has_key |= keys.any(|it| it.name == stream.columns[key].name);
+        }
+    });
+    let nodes = context.engine.node.placement().map_or(1, |it| it.nodes());
+    has_key && input.rows * HELD_ROW_BYTES <= context.memory_bytes() as f64 * nodes as f64
+}
 
 /// Takes a value, how often it occurs, and the fraction.
 pub(crate) fn of_counted() -> AggregateUDF {

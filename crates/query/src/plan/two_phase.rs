@@ -96,32 +96,61 @@ fn named(list: &mut Vec<Expr>, prefix: &str, expr: Expr) -> Expr {
     Expr::Column(Column::from_name(name))
 }
 
+/// The second phase of an aggregate, and the aggregate's columns from those of that.
+pub(crate) struct Second {
+    pub(crate) keys: Vec<Expr>,
+    pub(crate) calls: Vec<Expr>,
+    pub(crate) results: Vec<Expr>,
+}
+
 /// The keys of the first phase, and the calls of each.
 #[derive(Default)]
-struct Phases {
-    keys: Vec<Expr>,
+pub(crate) struct Phases {
+    pub(crate) keys: Vec<Expr>,
     /// How many of the keys are the aggregate's own.
-    groups: usize,
-    first: Vec<Expr>,
-    second: Vec<Expr>,
+    pub(crate) groups: usize,
+    pub(crate) first: Vec<Expr>,
+    pub(crate) second: Vec<Expr>,
     /// Rows that agree on these are in the same task.
     together: Keys,
 }
 
 impl Phases {
     /// With the aggregate's columns, from those of the second phase.
-    fn of(aggregate: &Aggregate, together: Keys) -> Option<(Self, Vec<Expr>)> {
+    pub(crate) fn of(aggregate: &Aggregate, together: Keys) -> Option<(Self, Vec<Expr>)> {
         let mut phases = Self { together, ..Self::default() };
-        let key = |key: &Expr| named(&mut phases.keys, "key", key.clone().unalias());
+        let results = phases.add(aggregate)?;
+        Some((phases, results))
+    }
+
+    /// One first phase for several aggregates of one input, if it has no more groups than one of them.
+    pub(crate) fn rolled_up(sets: &[&Aggregate]) -> Option<(LogicalPlan, Vec<Second>)> {
+        let (mut phases, mut seconds) = (Self::default(), Vec::new());
+        for set in sets {
+            let results = phases.add(set)?;
+            let mut keys = Vec::new();
+            for key in &results[..set.group_expr.len()] {
+                keys.extend((!keys.contains(key)).then(|| key.clone()));
+            }
+            seconds.push(Second { keys, calls: std::mem::take(&mut phases.second), results });
+        }
+        let has_finest = seconds.iter().any(|it| it.keys.len() == phases.keys.len());
+        (has_finest && !phases.keys.is_empty()).then_some(())?;
+        let first = Aggregate::try_new(sets[0].input.clone(), phases.keys, phases.first).ok()?;
+        Some((LogicalPlan::Aggregate(first), seconds))
+    }
+
+    fn add(&mut self, aggregate: &Aggregate) -> Option<Vec<Expr>> {
+        let key = |key: &Expr| named(&mut self.keys, "key", key.clone().unalias());
         let mut results: Vec<_> = aggregate.group_expr.iter().map(key).collect();
-        phases.groups = phases.keys.len();
+        self.groups = if results.is_empty() { 0 } else { self.keys.len() };
         for call in &aggregate.aggr_expr {
             let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else {
                 return None;
             };
-            results.push(phases.split(call)?);
+            results.push(self.split(call)?);
         }
-        Some((phases, results))
+        Some(results)
     }
 
     fn split(&mut self, call: AggregateFunction) -> Option<Expr> {

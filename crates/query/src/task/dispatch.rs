@@ -130,7 +130,7 @@ impl Pace {
         let least = Duration::from_millis(match self.class {
             Class::Cheap => 200,
             Class::Lookup => 500,
-            Class::Scan => 1000,
+            Class::Scan | Class::Short(_) => 1000,
         });
         tokio::time::sleep(least).await;
         loop {
@@ -172,6 +172,7 @@ impl Dispatch {
     fn job_for<'a>(&self, units: impl IntoIterator<Item = &'a u32>) -> Result<Job> {
         let mut job = self.job.clone();
         let units: Set<u32> = units.into_iter().copied().collect();
+        job.round.iter_mut().for_each(|round| round.done.keep_only(|it| units.contains(&it)));
         for (stage, (rows, homes)) in &self.routed {
             let wanted: Vec<bool> = homes.iter().map(|home| units.contains(&home.0)).collect();
             let rows = filter_record_batch(rows, &BooleanArray::from(wanted));

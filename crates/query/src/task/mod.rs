@@ -15,6 +15,7 @@ pub(crate) mod codec;
 pub(crate) mod dispatch;
 pub(crate) mod hash;
 pub(crate) mod holdings;
+pub(crate) mod parts;
 pub(crate) mod pile;
 pub(crate) mod placement;
 pub(crate) mod retaining;
@@ -64,6 +65,9 @@ pub(crate) struct Job {
     /// Whether the query has run out of memory before.
     #[serde(default, with = "tidemark_base::release::Added::<5>")]
     pub(crate) is_frugal: bool,
+    /// Given with a trade, from format 6 on.
+    #[serde(default, with = "tidemark_base::release::Added::<6>")]
+    pub(crate) round: Option<parts::Round>,
 }
 
 /// What a job's units are.

@@ -39,6 +39,16 @@ impl Suspects {
 }
 
 impl Engine {
+    /// The live nodes that nothing speaks against.
+    pub(crate) fn fit_nodes(&self) -> Vec<NodeId> {
+        let (mut nodes, suspects) = (self.node.live_nodes(), self.suspects.list());
+        nodes.retain(|node| !suspects.contains(node));
+        if let Ok(placement) = self.node.placement() {
+            nodes.retain(|node| !placement.is_shunned(*node));
+        }
+        nodes
+    }
+
     /// Shares units out among their replicas, but for those that have been `tried`. Unless they are
     /// `spread` evenly they go to few nodes, this one first. No units are still a task, because an
     /// aggregate over nothing has a row.

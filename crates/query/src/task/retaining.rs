@@ -68,9 +68,14 @@ pub(crate) fn serve(engine: &Arc<Engine>) {
 }
 
 /// Has the nodes keep what a query reads, once that is needed, for as long as this future lives.
-pub(crate) async fn keep_readable(context: &Context, reads: &[Arc<Relation>]) -> Infallible {
-    let (engine, mut leases) = (&context.engine, Vec::new());
-    if let Some(snapshot) = context.snapshot().ok().filter(|_| !reads.is_empty()) {
+pub(crate) async fn keep_readable(
+    engine: &Arc<Engine>,
+    query: u64,
+    snapshot: Option<&Snapshot>,
+    reads: &[Arc<Relation>],
+) -> Infallible {
+    let mut leases = Vec::new();
+    if let Some(snapshot) = snapshot.filter(|_| !reads.is_empty()) {
         let age_us = Timestamp::now().0.saturating_sub(snapshot.pinned_at.0).max(0);
         let left = RETAIN_AT.saturating_sub(Duration::from_micros(age_us as u64));
         tokio::time::sleep(left.max(LEAST_RUN)).await;
@@ -79,7 +84,7 @@ pub(crate) async fn keep_readable(context: &Context, reads: &[Arc<Relation>]) ->
             && began.elapsed() < LONGEST_HOLD
         {
             let relations = reads.iter().map(|it| it.id).collect();
-            let (id, query, epoch) = (env::random(), context.id, snapshot.epoch);
+            let (id, epoch) = (env::random(), snapshot.epoch);
             let request = Retain { id, query, epoch, relations, since };
             let nodes = engine.node.live_nodes().into_iter().filter(|node| !done.contains(node));
             let asked = join_all(nodes.map(|node| ask(engine, node, request.clone()))).await;

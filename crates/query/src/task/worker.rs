@@ -21,7 +21,7 @@ use tidemark_sql::{error, external};
 use super::codec::{self, StageSource};
 use super::hash::BUCKETS;
 use super::holdings::{Contents, Owner};
-use super::pile::{Ledger, Pile};
+use super::pile::Pile;
 use super::runs::{Origin, Run, Writer};
 use super::{Done, Holding, Input, Job, Method, Over, Share, Sink, Stripe, blocks};
 use crate::leaf::{Collected, Leaf};
@@ -90,8 +90,8 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
         context.become_frugal();
     }
     let (sink, reply_bytes) = (job.sink.clone(), job.reply_bytes);
-    let pile = job.trade.clone().map(|trade| Pile::trading(&engine, trade)).transpose()?;
-    let pile = pile.map(Arc::new);
+    let pile = job.trade.clone().map(|it| Pile::trading(&engine, it, job.round.clone(), &units));
+    let pile = pile.transpose()?.map(Arc::new);
     let streams = Task::load(context.clone(), job, pile.clone()).await?.start(&units).await?;
     let (first, rest) = match sink {
         Sink::Gather { tasks } => gather(context.lane().merge(streams), reply_bytes, tasks).await?,
@@ -104,7 +104,7 @@ async fn run(engine: Arc<Engine>, RunTask { job, id, units }: RunTask) -> Result
     let mut done = Done {
         blocks: blocks::encode_all(&first)?,
         rest: rest.is_some().then_some(Holding { node: engine.node.id(), id }),
-        ledger: pile.map(|pile| Ledger { units, lots: pile.close() }).unwrap_or_default(),
+        ledger: pile.map(|pile| pile.close(units)).unwrap_or_default(),
         tally: super::Tally { tasks: 1, queued, ran, longest: ran, ..*context.tally.lock() },
         ..Done::default()
     };
@@ -260,7 +260,7 @@ impl Task {
         if let Some(Source::Relation(relation)) = Source::of(scan) {
             let (relation, units) = (relation.clone(), units.to_vec());
             let (estimated_rows, pile) = (UNKNOWN_ROWS, self.pile.clone());
-            return Ok(Arc::new(Scan { context, relation, units, estimated_rows, pile }));
+            return Ok(Arc::new(Scan::new(context, relation, units, estimated_rows, pile)));
         }
         let StageSource { stage, schema } = scan.source.downcast_ref().ok_or_else(missing)?;
         if let Some(rows) = self.broadcasts.get(stage) {

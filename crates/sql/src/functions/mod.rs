@@ -14,6 +14,7 @@ mod failure;
 mod first_extreme;
 pub(crate) mod format_1;
 mod format_3;
+mod grain;
 mod histogram;
 mod interval;
 mod json;
@@ -63,6 +64,7 @@ pub use clock::round_times;
 pub use extremes::extreme;
 pub use failure::Fails;
 pub(crate) use format_1::Former;
+pub use grain::TimeGrain;
 pub(crate) use interval::IntervalPart;
 pub(crate) use json::OfJson;
 pub(crate) use math::Math;
@@ -80,7 +82,7 @@ pub(crate) use strings::Concat;
 pub(crate) use time::Unit;
 pub(crate) use to_char::check_template;
 pub(crate) use totals::exact_aggregate;
-pub use totals::{Phase, exact_aggregates};
+pub use totals::{Accumulate, Phase, exact_aggregates};
 
 use crate::{Zone, error, external};
 

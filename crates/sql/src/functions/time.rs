@@ -241,7 +241,7 @@ pub(super) fn date_bin(args: &Args, returns: ColumnType) -> Result<ArrayRef> {
     Ok(finish_as::<Micros>(starts?, returns))
 }
 
-fn stride_us(stride: IntervalMonthDayNano) -> Result<i64> {
+pub(super) fn stride_us(stride: IntervalMonthDayNano) -> Result<i64> {
     if stride.months != 0 {
         let message = "timestamps cannot be binned into intervals containing months or years";
         return Err(Code::NOT_SUPPORTED.error(message));

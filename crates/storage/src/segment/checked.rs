@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::io::{Cursor, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use serde::de::DeserializeOwned;
@@ -17,6 +19,8 @@ use crate::cold::ObjectFile;
 
 /// The row group has a checksum for each block of this size.
 const BLOCK_BYTES: usize = 4096;
+/// Neighbouring pages are read together, up to this size.
+const WINDOW_BYTES: u64 = 64 << 10;
 /// How much of a file is in memory while all of it is checked.
 const VERIFY_BYTES: u64 = 1 << 20;
 
@@ -194,5 +198,56 @@ impl ChunkReader for Pages {
         self.read(start, start + length as u64).map_err(|error| {
             ParquetError::General(self.0.failure.get_or_init(|| error).message.clone())
         })
+    }
+}
+
+/// One column's pages, of which neighbours are read and checked together. Many are far smaller than a block.
+pub struct Window {
+    pages: Pages,
+    /// Ascending.
+    wanted: Vec<Range<u64>>,
+    /// What was read last, and its offset.
+    last: Mutex<(u64, Bytes)>,
+}
+
+impl Window {
+    pub fn new(pages: Pages, wanted: Vec<Range<u64>>) -> Self {
+        Self { pages, wanted, last: Mutex::default() }
+    }
+
+    /// How far a read of a page goes on. An object has fetched only what is wanted.
+    fn reach(&self, page: Range<u64>) -> u64 {
+        let later = &self.wanted[self.wanted.partition_point(|it| it.start < page.end)..];
+        let mut end = page.end;
+        for next in later.iter().take_while(|next| next.end - page.start <= WINDOW_BYTES) {
+            if next.start > end {
+                break;
+            }
+            end = next.end;
+        }
+        end
+    }
+}
+
+impl Length for Window {
+    fn len(&self) -> u64 {
+        self.pages.len()
+    }
+}
+
+impl ChunkReader for Window {
+    type T = Cursor<Bytes>;
+
+    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
+        self.pages.get_read(start)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        let ((offset, bytes), end) = (&mut *self.last.lock(), start + length as u64);
+        if start < *offset || end > *offset + bytes.len() as u64 {
+            let length = (self.reach(start..end) - start) as usize;
+            (*offset, *bytes) = (start, self.pages.get_bytes(start, length)?);
+        }
+        Ok(bytes.slice((start - *offset) as usize..(end - *offset) as usize))
     }
 }

@@ -8,11 +8,14 @@ use super::squeeze::Body;
 use crate::bits::{self, GROUP};
 
 /// A block shares one least delta, and each of its groups has its own width.
-const BLOCK_GROUPS: usize = 4;
-const BLOCK: usize = BLOCK_GROUPS * GROUP;
+pub const BLOCK_GROUPS: usize = 4;
+pub const BLOCK: usize = BLOCK_GROUPS * GROUP;
 
 /// Parquet's `INT32` or `INT64`.
 pub trait Integer: ArrowNativeTypeOp + Ord + Into<i64> {
+    /// The low bits of a number.
+    fn wrapping(value: i64) -> Self;
+
     /// How far this is above `least`. It wraps at the type's own width, as Parquet's deltas do.
     #[inline(always)]
     fn above(self, least: Self) -> u64 {
@@ -20,8 +23,19 @@ pub trait Integer: ArrowNativeTypeOp + Ord + Into<i64> {
     }
 }
 
-impl Integer for i32 {}
-impl Integer for i64 {}
+impl Integer for i32 {
+    #[inline(always)]
+    fn wrapping(value: i64) -> Self {
+        value as Self
+    }
+}
+
+impl Integer for i64 {
+    #[inline(always)]
+    fn wrapping(value: i64) -> Self {
+        value
+    }
+}
 
 /// Definition levels: one run if no row is NULL, and otherwise the validity bits as they are.
 pub fn put_levels(validity: Option<&BooleanBuffer>, rows: usize, out: &mut Vec<u8>) {

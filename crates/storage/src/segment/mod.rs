@@ -14,20 +14,24 @@
 //! span's rows are in some other order, the column holds the numbers themselves.
 
 mod checked;
+mod decodings;
 mod definitions;
 mod encodings;
+mod integers;
 mod keys;
 mod layout;
 mod numbering;
 mod object;
 mod pages;
 mod read;
+mod reader;
 mod sort;
 mod source;
 mod squeeze;
 mod workspace;
 mod write;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -102,6 +106,14 @@ impl Info {
     /// It stands for the file's contents, since the checksums here cover every byte of them.
     pub fn fingerprint(&self) -> u64 {
         stable_hash(&codec::to_vec(self))
+    }
+
+    fn zones(&self) -> Range<usize> {
+        0..self.rows.div_ceil(ZONE_ROWS)
+    }
+
+    fn rows_of(&self, zone: usize) -> Range<usize> {
+        zone * ZONE_ROWS..self.rows.min((zone + 1) * ZONE_ROWS)
     }
 
     pub fn file_bytes(&self) -> u64 {

@@ -25,7 +25,7 @@ use super::sort::{Order, sort};
 use super::source::Slices;
 use super::{ColumnInfo, EXTENSION, Info, Section, Segment, Source, WriteSpan, ZONE_ROWS, layout};
 use crate::file::{Caching, OwnedFile};
-use crate::filter::Bounds;
+use crate::filter::{Bounds, Value, rank_of};
 use crate::rows::fixed::Fixed;
 use crate::scan::BATCH_BYTES;
 
@@ -122,6 +122,17 @@ impl Draft {
         let offset = self.file.bytes_written();
         let contents = Bytes::from(self.file.into_inner().map_err(Error::internal)?);
         Ok((Info { footer: Section::new(offset, &contents[offset..]), ..self.info }, contents))
+    }
+}
+
+/// Format 5 keeps none.
+fn stored_bounds_of_doubles(stored: &Bounds, fixed: Option<Fixed>) -> Bounds {
+    match (stored, fixed.map(Fixed::to_float)) {
+        _ if tidemark_base::release::in_force() < 6 => Bounds::Unknown,
+        (&Bounds::Between(Value::Int(least), Value::Int(greatest)), Some(to_float)) => {
+            Bounds::integers(rank_of(to_float(least)), rank_of(to_float(greatest)))
+        }
+        _ => stored.clone(),
     }
 }
 
@@ -229,8 +240,8 @@ impl<'a> Sorted<'a> {
                 let zones = self.write_by_library(writer, field, &values, &mut group);
                 (zones.map_err(Error::internal)?, values.null_count() > 0)
             };
-            if fixed.is_some() {
-                zones.fill(Bounds::Unknown);
+            if self.table.columns[index].data_type == ColumnType::Double {
+                zones.iter_mut().for_each(|zone| *zone = stored_bounds_of_doubles(zone, fixed));
             }
             written.push(Written { zones, has_nulls, fixed });
         }

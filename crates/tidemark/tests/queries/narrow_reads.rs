@@ -61,6 +61,11 @@ async fn compare(client: &Client) {
             let sql = format!("SELECT id, d FROM {name} WHERE {condition}");
             let expected: Vec<_> = passed.map(|(row, _)| row).collect();
             assert_eq!(sorted(client, &sql).await, expected, "{sql}");
+            // Under a `HAVING`, totals take the general path.
+            let totals = "count(*), count(n), sum(n), min(ts), max(d), sum(r::float8) / 4";
+            let totals = format!("SELECT {totals} FROM {name} WHERE {condition}");
+            let general = sorted(client, &format!("{totals} HAVING count(*) >= 0")).await;
+            assert_eq!(sorted(client, &totals).await, general, "{totals}");
             let some = sorted(client, &format!("{sql} LIMIT 2 OFFSET 1")).await;
             assert_eq!(some.len(), expected.len().saturating_sub(1).min(2), "{sql}");
         }

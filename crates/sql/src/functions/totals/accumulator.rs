@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -23,6 +24,8 @@ use crate::number::NumericSum;
 
 /// The memory that groups hold apart is judged from this many of them.
 const SAMPLED_GROUPS: usize = 64;
+/// The totals of so many frames are finished together.
+const FRAMES_AT_ONCE: usize = 512;
 
 /// What one group keeps.
 pub(super) trait Totals:
@@ -36,10 +39,9 @@ pub(super) trait Totals:
         weight: i64,
     ) -> Result<()>;
 
-    /// Adds every row to one group.
-    fn add_all(&mut self, args: &[ArrayRef], weight: i64) -> Result<()> {
-        let rows = (0..args[0].len()).map(|row| (row, 0));
-        Self::add_rows(std::slice::from_mut(self), args, rows, weight)
+    /// Adds neighbouring rows to one group.
+    fn add_run(&mut self, args: &[ArrayRef], rows: Range<usize>, weight: i64) -> Result<()> {
+        Self::add_rows(std::slice::from_mut(self), args, rows.map(|row| (row, 0)), weight)
     }
 
     fn merge(&mut self, other: &Self, weight: i64);
@@ -58,9 +60,71 @@ pub(super) trait Totals:
     fn heap_bytes(&self) -> usize;
 }
 
-pub(super) trait Accumulate: Accumulator + GroupsAccumulator {}
+/// The accumulator of an exact aggregate, with what is quicker than DataFusion's own calls.
+pub trait Accumulate: Accumulator + GroupsAccumulator {
+    /// Adds each range of values, of which none is NULL, to its group among so many.
+    fn add_runs(
+        &mut self,
+        args: &[ArrayRef],
+        runs: &mut dyn Iterator<Item = (Range<usize>, usize)>,
+        groups: usize,
+    ) -> Result<()>;
 
-impl<T: Totals> Accumulate for Groups<T> {}
+    /// The result for each of some ranges of values, whose ends never go back.
+    fn over_frames(
+        &self,
+        args: &[ArrayRef],
+        frames: &mut dyn Iterator<Item = Range<usize>>,
+    ) -> Result<ArrayRef>;
+}
+
+impl<T: Totals> Accumulate for Groups<T> {
+    fn add_runs(
+        &mut self,
+        args: &[ArrayRef],
+        runs: &mut dyn Iterator<Item = (Range<usize>, usize)>,
+        groups: usize,
+    ) -> Result<()> {
+        self.groups.resize_with(groups, T::default);
+        for (rows, group) in runs {
+            self.groups[group].add_run(args, rows, 1)?;
+        }
+        Ok(())
+    }
+
+    fn over_frames(
+        &self,
+        args: &[ArrayRef],
+        frames: &mut dyn Iterator<Item = Range<usize>>,
+    ) -> Result<ArrayRef> {
+        let wanted =
+            args.iter().fold(None, |all, arg| NullBuffer::union(all.as_ref(), arg.nulls()));
+        let add = |totals: &mut T, rows: Range<usize>, weight| {
+            let rows = rows.filter(|&row| wanted.as_ref().is_none_or(|it| it.is_valid(row)));
+            T::add_rows(std::slice::from_mut(totals), args, rows.map(|row| (row, 0)), weight)
+        };
+        let (mut totals, mut last, mut results) = (T::default(), 0..0, Vec::new());
+        let mut each = Vec::with_capacity(FRAMES_AT_ONCE);
+        loop {
+            for frame in (&mut *frames).take(FRAMES_AT_ONCE) {
+                if frame.start >= last.end {
+                    (totals, last) = (T::default(), frame.start..frame.start);
+                }
+                add(&mut totals, last.end..frame.end, 1)?;
+                if last.start < frame.start {
+                    add(&mut totals, last.start..frame.start, -1)?;
+                }
+                each.push(totals.clone());
+                last = frame;
+            }
+            results.push(self.results(&each).map_err(crate::error)?);
+            if each.drain(..).len() < FRAMES_AT_ONCE {
+                let results = Vec::from_iter(results.iter().map(AsRef::as_ref));
+                return arrow::compute::concat(&results).map_err(tidemark_base::Error::internal);
+            }
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Groups<T> {
@@ -103,7 +167,7 @@ impl<T: Totals> Groups<T> {
             (None, Some((groups, _))) => {
                 T::add_rows(&mut self.groups, args, groups.iter().copied().enumerate(), weight)
             }
-            (None, None) => self.groups[0].add_all(args, weight),
+            (None, None) => self.groups[0].add_run(args, 0..args[0].len(), weight),
         }
     }
 
@@ -270,7 +334,7 @@ impl<T: Totals> Totals for Distinct<T> {
                 Statistic::NumericSum => vec![Arc::new(BinaryArray::from_iter_values(rows))],
                 _ => (0..first.len() / size_of::<f64>()).map(doubles).collect(),
             };
-            totals.add_all(&args, 1)?;
+            totals.add_run(&args, 0..rows.len(), 1)?;
         }
         T::finish(&totals, statistic)
     }

@@ -21,7 +21,8 @@ use datafusion::logical_expr::{
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::ColumnType;
 
-use self::accumulator::{Accumulate, Distinct, Groups, Totals};
+pub use self::accumulator::Accumulate;
+use self::accumulator::{Distinct, Groups, Totals};
 use self::moments::Moments;
 use super::{Args, Function, Kernel};
 use crate::number::NumericSum;
@@ -120,6 +121,11 @@ impl Phase {
     pub fn finish_both(self, a: Expr, b: Expr) -> Expr {
         let returns = ColumnType::holding(&self.statistic.returns()).expect("it is a number");
         Function { kernel: Kernel::FinishBoth(self.statistic), returns }.call(vec![a, b])
+    }
+
+    /// Its accumulator, if it takes values.
+    pub fn of_values(self) -> Option<Box<dyn Accumulate>> {
+        (!self.takes_totals).then(|| self.accumulator(false))
     }
 
     pub fn udf(self) -> Arc<AggregateUDF> {

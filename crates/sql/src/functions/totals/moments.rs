@@ -1,5 +1,6 @@
 //! The exact totals of doubles, of their squares and of their products, and what follows from them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array};
@@ -15,7 +16,7 @@ use crate::functions::arithmetic::float_result;
 /// Terms are added this many at a time. One that lanes cannot hold slows only those.
 const BLOCK_ROWS: usize = 512;
 /// Fewer rows, such as those that enter a frame, are added one by one.
-const MIN_BLOCK_ROWS: usize = 32;
+const MIN_BLOCK_ROWS: usize = 16;
 
 /// The first `N` of these totals: `x`, its square and that square's remainder; the same of `y`;
 /// their product and its remainder. `x` is the last argument.
@@ -72,12 +73,16 @@ where
         Ok(())
     }
 
-    fn add_all(&mut self, args: &[ArrayRef], weight: i64) -> Result<()> {
-        let [xs, ys] = doubles(args);
-        if weight < 0 || xs.len() < MIN_BLOCK_ROWS {
-            let rows = (0..xs.len()).map(|row| (row, 0));
-            return Self::add_rows(std::slice::from_mut(self), args, rows, weight);
+    fn add_run(&mut self, args: &[ArrayRef], rows: Range<usize>, weight: i64) -> Result<()> {
+        if weight < 0 || rows.len() < MIN_BLOCK_ROWS {
+            return Self::add_rows(
+                std::slice::from_mut(self),
+                args,
+                rows.map(|row| (row, 0)),
+                weight,
+            );
         }
+        let [xs, ys] = doubles(args).map(|values| &values[rows.clone()]);
         let mut terms = Vec::new();
         self.count += xs.len() as i64;
         for (xs, ys) in xs.chunks(BLOCK_ROWS).zip(ys.chunks(BLOCK_ROWS)) {

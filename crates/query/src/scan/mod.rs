@@ -2,6 +2,15 @@
 //!
 //! A *unit* is a region of a stream, or a partition of a view or keyed table.
 
+mod fold;
+mod formula;
+mod fusing;
+mod runs;
+mod screen;
+mod steps;
+mod top;
+
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,17 +22,24 @@ use datafusion::error::Result as DataFusionResult;
 use datafusion::logical_expr::Expr;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, stream};
 use tidemark_base::stop::RaiseOnDrop;
 use tidemark_base::{Code, Error, GroupId, Position, RegionId, Result, Stop, env};
 use tidemark_catalog::Relation;
 use tidemark_dataflow::{Expiry, Read};
 use tidemark_node::Cutoff;
+use tidemark_sql::batch::batch_of;
 use tidemark_sql::external;
-use tidemark_storage::{Amount, Batches, Condition, Filter, Piece, Test, Value};
+use tidemark_storage::{Amount, Condition, Filter, Piece, Test, Value};
 
+use self::fold::Fold;
+use self::formula::Columns;
+pub(crate) use self::fusing::fuse;
+use self::screen::{Screen, Screened};
+use self::top::Top;
 use crate::lanes::MAX_FETCHES;
-use crate::leaf::{Leaf, yielding};
+use crate::leaf::{Leaf, Open, yielding};
 use crate::run::{Context, is_transient};
 use crate::state_reads::read_state;
 use crate::tables::scan_schema;
@@ -35,15 +51,31 @@ use crate::{Rows, prune, workspace};
 /// A lookup takes only a few pages of each, and so as many as its lane allows.
 const OBJECTS_AT_ONCE: usize = 16;
 const LOOKUP_KEYS: usize = 8;
+/// A scan's cost is judged by so many regions, and so many pieces of each.
+const SAMPLED_REGIONS: usize = 2;
+const SAMPLED_PIECES: usize = 32;
+
+type Decoded = Box<dyn Iterator<Item = Result<Columns>> + Send>;
 
 /// Some units of a relation, all of which this node holds.
+#[derive(Clone)]
 pub(crate) struct Scan {
-    pub(crate) context: Arc<Context>,
-    pub(crate) relation: Arc<Relation>,
-    pub(crate) units: Vec<u32>,
-    pub(crate) estimated_rows: u64,
+    context: Arc<Context>,
+    relation: Arc<Relation>,
+    units: Vec<u32>,
+    estimated_rows: u64,
     /// Given if it trades with other replicas.
-    pub(crate) pile: Option<Arc<Pile>>,
+    pile: Option<Arc<Pile>>,
+    work: Work,
+}
+
+/// What a scan of a stream gives.
+#[derive(Clone)]
+enum Work {
+    Rows,
+    Top(Arc<Top>),
+    /// With the filters of the scan that it replaces.
+    Fold(Arc<Fold>, Vec<Expr>),
 }
 
 impl fmt::Debug for Scan {
@@ -54,7 +86,10 @@ impl fmt::Debug for Scan {
 
 impl TableProvider for Scan {
     fn schema(&self) -> SchemaRef {
-        scan_schema(&self.relation)
+        match &self.work {
+            Work::Fold(fold, _) => fold.schema.clone(),
+            _ => scan_schema(&self.relation),
+        }
     }
 
     fn table_type(&self) -> TableType {
@@ -80,6 +115,16 @@ impl TableProvider for Scan {
 }
 
 impl Scan {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        relation: Arc<Relation>,
+        units: Vec<u32>,
+        estimated_rows: u64,
+        pile: Option<Arc<Pile>>,
+    ) -> Self {
+        Self { context, relation, units, estimated_rows, pile, work: Work::Rows }
+    }
+
     fn plan<'a>(
         &'a self,
         projection: Option<&'a Vec<usize>>,
@@ -90,9 +135,10 @@ impl Scan {
             let projection =
                 projection.cloned().unwrap_or_else(|| (0..schema.fields().len()).collect());
             let schema = Arc::new(schema.project(&projection)?);
-            let leaf = match self.relation.is_stream() {
-                true => self.of_stream(schema, projection, filters).await,
-                false => self.of_state(schema, &projection, filters),
+            let leaf = match &self.work {
+                Work::Fold(fold, filters) => self.of_stream(schema, fold.inputs(), filters).await,
+                _ if self.relation.is_stream() => self.of_stream(schema, projection, filters).await,
+                _ => self.of_state(schema, &projection, filters),
             };
             Ok(Arc::new(leaf.map_err(external)?) as _)
         })
@@ -119,14 +165,15 @@ impl Scan {
         let filter = prune::storage_filter(relation, filters);
         let cutoff = Cutoff::at(relation, context.snapshot()?);
         let cutoff = cutoff.filter(|cutoff| !rules_out_expired(&filter, cutoff.expiry));
-        let scan = Arc::new(StreamScan {
+        let mut scan = StreamScan {
             context: context.clone(),
             relation: relation.clone(),
             projection,
             filter,
             cutoff,
             pile: self.pile.clone().unwrap_or_default(),
-        });
+            ahead: 1,
+        };
         let mut pieces = Vec::new();
         for region in self.units.iter().copied().map(RegionId) {
             pieces.extend(scan.pieces_of(region).await?.into_iter().map(|piece| (region, piece)));
@@ -136,11 +183,77 @@ impl Scan {
             context.workspace.admit(widest.unwrap_or(0), 0).await?;
         }
         let objects = pieces.iter().filter(|(_, piece)| piece.is_cold()).count();
-        let partitions = scan.pile.fill(&context.engine, pieces, context.partitions())?;
+        let promise = |piece: &Piece| match &self.work {
+            Work::Top(top) => top.promise(piece, relation),
+            _ => 0,
+        };
+        let partitions = scan.pile.fill(&context.engine, pieces, context.partitions(), promise)?;
         let at_once = if scan.is_by_key() { MAX_FETCHES } else { OBJECTS_AT_ONCE };
-        let ahead = objects.div_ceil(partitions).clamp(1, (at_once / partitions).max(2));
-        let open = move |partition| scan.clone().drain(scan.pile.open(partition), ahead);
-        Ok(Leaf::new(schema, partitions, self.estimated_rows, Arc::new(open)))
+        scan.ahead = objects.div_ceil(partitions).clamp(1, (at_once / partitions).max(2));
+        let (scan, labels) = (Arc::new(scan), schema.clone());
+        let open: Open = match self.work.clone() {
+            Work::Rows => {
+                let screen = Arc::new(Screen::for_pruning(filters, &scan_schema(relation)));
+                Arc::new(move |part| {
+                    scan.clone().drain(scan.pile.open(part), screen.clone(), labels.clone())
+                })
+            }
+            Work::Top(top) => Arc::new(move |part| {
+                top.clone().drain(scan.clone(), scan.pile.open(part), labels.clone())
+            }),
+            Work::Fold(fold, _) => {
+                Arc::new(move |part| fold.clone().drain(scan.clone(), scan.pile.open(part)))
+            }
+        };
+        Ok(Leaf::new(schema, partitions, self.estimated_rows, open))
+    }
+}
+
+/// About how many rows a scan of some regions reads, judged by a few of them that this node has.
+pub(crate) fn sampled_rows(
+    context: &Context,
+    stream: &Relation,
+    filters: &[Expr],
+    regions: &[u32],
+) -> Option<u64> {
+    let (node, snapshot) = (&context.engine.node, context.snapshot().ok()?);
+    let (placement, filter) = (node.placement().ok()?, prune::storage_filter(stream, filters));
+    let screen = Screen::for_pruning(filters, &scan_schema(stream));
+    let rows_in = |region| {
+        let pieces = node.scan_region(snapshot, region, stream).now_or_never()?.ok()?;
+        let bounded = Vec::from_iter(pieces.iter().filter(|it| it.may_match(stream, &filter)));
+        let step = bounded.len().div_ceil(SAMPLED_PIECES).max(1);
+        let passed = bounded.into_iter().step_by(step).filter(|it| screen.of(it, stream).is_some());
+        Some((
+            passed.map(Piece::rows).sum::<u64>() * step as u64,
+            pieces.iter().map(Piece::rows).sum::<u64>(),
+        ))
+    };
+    let own = regions
+        .iter()
+        .copied()
+        .map(RegionId)
+        .filter(|it| placement.replicas(*it).contains(&node.id()));
+    let samples =
+        Vec::from_iter(own.filter_map(rows_in).filter(|it| it.1 > 0).take(SAMPLED_REGIONS));
+    let (passed, all) =
+        samples.into_iter().fold((0, 0), |(a, b), (passed, all)| (a + passed, b + all));
+    // Regions differ in their sizes, and less in what share of them passes.
+    (all > 0)
+        .then(|| (snapshot.estimated_rows(stream.id) as f64 * passed as f64 / all as f64) as u64)
+}
+
+/// What is read of one piece.
+enum Reading {
+    /// These columns, which ascend, of the zones that may also pass these conditions.
+    Stored(Vec<usize>, Vec<Condition>),
+    /// Nothing, since these rows stand in for it.
+    Known(Columns),
+}
+
+impl Reading {
+    fn of(screened: &mut Screened, wanted: &[usize]) -> Self {
+        Self::Stored(screened.columns_with(wanted), std::mem::take(&mut screened.conditions))
     }
 }
 
@@ -151,6 +264,8 @@ struct StreamScan {
     filter: Filter,
     cutoff: Option<Cutoff>,
     pile: Arc<Pile>,
+    /// How many pieces a thread has in hand, so that objects are fetched while others are decoded.
+    ahead: usize,
 }
 
 impl StreamScan {
@@ -178,30 +293,60 @@ impl StreamScan {
         workspace::batch_bytes(rows as usize, bytes, rows as usize)
     }
 
-    /// Decodes on the lane's own threads, and lets other tasks in after each batch. It has `ahead`
-    /// pieces in hand, so that objects are fetched while others are decoded.
-    fn drain(self: Arc<Self>, round: usize, ahead: usize) -> Rows {
-        let each = stream::unfold(self, move |scan| async move {
-            let (region, piece) = scan.next_piece(round).await?;
-            let context = scan.context.clone();
-            let failed = move |error| context.replica_failed(GroupId::Region(region), error);
-            let rows = |all: Batches| yielding(all.map(move |batch| batch.map_err(&failed)));
-            Some((scan.open(piece).map(rows), scan))
+    /// The rows of the pieces and zones that may pass.
+    fn drain(self: Arc<Self>, round: usize, screen: Arc<Screen>, schema: SchemaRef) -> Rows {
+        let (scan, mut columns) = (self.clone(), self.projection.clone());
+        columns.sort_unstable();
+        columns.dedup();
+        let plan = move |piece: &Piece| {
+            Some((
+                (),
+                Reading::Stored(columns.clone(), screen.of(piece, &scan.relation)?.conditions),
+            ))
+        };
+        let labelled = move |scan: &Self, columns: Columns| {
+            batch_of(&schema, columns.all(&scan.projection)?, columns.rows)
+        };
+        self.clone().batches(round, plan).map(move |batch| labelled(&self, batch?.1)).boxed()
+    }
+
+    /// The batches of each piece that `plan` wants, with what it says of that piece. It decodes on the
+    /// lane's own threads, and lets other tasks in after each batch.
+    fn batches<T: Send + Sync + 'static>(
+        self: Arc<Self>,
+        round: usize,
+        plan: impl Fn(&Piece) -> Option<(T, Reading)> + Send + 'static,
+    ) -> BoxStream<'static, Result<(Arc<T>, Columns)>> {
+        let ahead = self.ahead;
+        let each = stream::unfold((self, plan), move |(scan, plan)| async move {
+            let (region, piece, (planned, reading)) = loop {
+                let (region, piece) = scan.next_piece(round).await?;
+                if let Some(planned) = plan(&piece) {
+                    break (region, piece, planned);
+                }
+                tokio::task::coop::consume_budget().await;
+            };
+            let (context, planned) = (scan.context.clone(), Arc::new(planned));
+            let label = move |columns: Result<Columns>| match columns {
+                Ok(columns) => Ok((planned.clone(), columns)),
+                Err(error) => Err(context.replica_failed(GroupId::Region(region), error)),
+            };
+            Some((scan.open(piece, reading).map(|all| yielding(all.map(label))), (scan, plan)))
         });
         each.buffered(ahead).flatten().boxed()
     }
 
     /// An object waits for its store on a thread of its own, which no other query needs.
-    fn open(self: &Arc<Self>, piece: Piece) -> BoxFuture<'static, Batches> {
-        if !piece.is_cold() {
-            return std::future::ready(self.read(&piece)).boxed();
+    fn open(self: &Arc<Self>, piece: Piece, reading: Reading) -> BoxFuture<'static, Decoded> {
+        if !piece.is_cold() || matches!(reading, Reading::Known(_)) {
+            return std::future::ready(self.read(&piece, reading)).boxed();
         }
         let (scan, stop) = (self.clone(), RaiseOnDrop(Stop::new()));
         let opened = self.context.lane().spawn(async move {
             let (context, signal) = (scan.context.clone(), stop.0.clone());
             let (lane, _stop) = (context.lane(), stop);
             let _thread = lane.fetches.acquire().await;
-            let read = move || signal.during(|| env::contain(|| Ok(scan.read(&piece))));
+            let read = move || signal.during(|| env::contain(|| Ok(scan.read(&piece, reading))));
             lane.threads.spawn_blocking(read).await.map_err(crate::run::task_failed)?
         });
         opened.map(|all| all.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))).boxed()
@@ -216,17 +361,30 @@ impl StreamScan {
             let (number, lot) = self.pile.ask(&self.context.engine).await?;
             let all = self.pieces_of(lot.region).await.ok()?;
             let parts = all.into_iter().filter_map(|piece| lot.part_of(piece)).collect();
-            self.pile.accept(number, lot.region, parts).then_some(())?;
+            self.pile.accept(number, lot, parts).then_some(())?;
             self.context.tally.lock().taken_lots += 1;
         }
     }
 
-    fn read(&self, piece: &Piece) -> Batches {
-        let Self { relation, projection, filter, .. } = self;
-        match self.cutoff.as_ref().filter(|it| piece.may_match(relation, &it.filter())) {
-            Some(cutoff) => cutoff.read(piece, relation, projection, filter),
-            None => piece.read(relation, projection, filter),
+    /// Present if some of the piece's rows may have expired.
+    fn cutoff_of(&self, piece: &Piece) -> Option<&Cutoff> {
+        self.cutoff.as_ref().filter(|it| piece.may_match(&self.relation, &it.filter()))
+    }
+
+    fn read(&self, piece: &Piece, reading: Reading) -> Decoded {
+        let (columns, more) = match reading {
+            Reading::Stored(columns, conditions) => (columns, conditions),
+            Reading::Known(rows) => return Box::new(std::iter::once(Ok(rows))),
+        };
+        let mut filter = Cow::Borrowed(&self.filter);
+        if !more.is_empty() {
+            filter.to_mut().conditions.extend(more);
         }
+        let batches = match self.cutoff_of(piece) {
+            Some(cutoff) => cutoff.read(piece, &self.relation, &columns, &filter),
+            None => piece.read(&self.relation, &columns, &filter),
+        };
+        Box::new(batches.map(move |batch| Ok(Columns::of(&columns, batch?))))
     }
 }
 

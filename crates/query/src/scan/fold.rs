@@ -1,0 +1,314 @@
+//! A scan that gives the first phase of an aggregate in place of rows.
+//!
+//! Segments are sorted by their key and time, so rows come in *runs* that agree on such keys as
+//! `meter` and `date_trunc('day', ts)`. A run's keys are computed and looked up once, and its values are
+//! added up as a slice. A piece whose bounds and count hold the answer is not read at all.
+//!
+//! Nothing relies on the order: other rows only make shorter runs. A group may be given many times.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch};
+use arrow::datatypes::{Schema, SchemaRef};
+use datafusion::execution::memory_pool::MemoryReservation;
+use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
+use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
+use datafusion::physical_plan::aggregates::order::GroupOrdering;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidemark_base::{Error, Result, stop};
+use tidemark_sql::batch::batch_of;
+use tidemark_sql::{Accumulate, Phase, error};
+use tidemark_storage::Piece;
+
+use super::formula::{Columns, Formula, at_rows, taken};
+use super::runs::{self, Best};
+use super::screen::{Screen, Screened};
+use super::steps::{self, Steps, Stepwise};
+use super::{Reading, StreamScan};
+use crate::Rows;
+use crate::batching::cut;
+use crate::task::blocks::BATCH_ROWS;
+
+/// A thread gives its groups once they take this much, which about fits its cache.
+const MOST_BYTES: usize = 1 << 20;
+/// Among shorter runs, picking the best rows takes longer than it saves.
+const MIN_PICKED_ROWS: usize = 8;
+
+pub(super) struct Fold {
+    pub(super) screen: Screen,
+    pub(super) keys: Vec<Key>,
+    pub(super) calls: Vec<Call>,
+    /// The keys, and then the calls.
+    pub(super) schema: SchemaRef,
+}
+
+pub(super) struct Key {
+    pub(super) formula: Arc<Formula>,
+    /// Given if it is of a time. Any other key may change wherever its columns do.
+    pub(super) stepwise: Option<Stepwise>,
+}
+
+pub(super) enum Call {
+    CountRows,
+    Other {
+        function: Arc<AggregateFunctionExpr>,
+        /// With its sort keys.
+        args: Vec<Formula>,
+        filter: Option<Box<Formula>>,
+        /// Given if only the rows with the best value of one argument count.
+        best: Option<(usize, Best)>,
+    },
+}
+
+/// How one piece is folded.
+struct Plan {
+    screened: Screened,
+    /// By key.
+    steps: Vec<Option<Steps>>,
+    /// Given if its bounds stand in for so many rows.
+    known_rows: Option<u64>,
+}
+
+impl Fold {
+    /// The columns of its keys and calls, ascending.
+    pub(super) fn inputs(&self) -> Vec<usize> {
+        let of_call = |call: &'_ Call| match call {
+            Call::CountRows => Vec::new(),
+            Call::Other { args, filter, .. } => {
+                args.iter().chain(filter.as_deref()).flat_map(|it| it.inputs.clone()).collect()
+            }
+        };
+        let of_keys = self.keys.iter().flat_map(|key| key.formula.inputs.clone());
+        let mut all = Vec::from_iter(of_keys.chain(self.calls.iter().flat_map(of_call)));
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
+    fn plan(&self, scan: &StreamScan, piece: &Piece) -> Option<(Plan, Reading)> {
+        let screened = self.screen.of(piece, &scan.relation)?;
+        let steps = self.keys.iter().map(|key| {
+            let stepwise = key.stepwise.as_ref()?;
+            stepwise.within(piece.extent(&scan.relation, stepwise.column)?, piece.rows())
+        });
+        let mut plan = Plan { screened, steps: steps.collect(), known_rows: None };
+        if let Some((rows, bounds)) = self.known(scan, piece, &plan) {
+            plan.known_rows = Some(rows);
+            return Some((plan, Reading::Known(bounds)));
+        }
+        let reading = Reading::of(&mut plan.screened, &scan.projection);
+        Some((plan, reading))
+    }
+
+    /// A piece's count of rows, and its bounds as two rows, if those give the same groups.
+    fn known(&self, scan: &StreamScan, piece: &Piece, plan: &Plan) -> Option<(u64, Columns)> {
+        let is_of_bounds = |call: &Call| match call {
+            Call::CountRows => true,
+            Call::Other { args, best, .. } => {
+                best.is_some_and(|(_, it)| !it.with_ties) && args[0].column().is_some()
+            }
+        };
+        (plan.screened.passes_all()
+            && self.calls.iter().all(is_of_bounds)
+            && plan.steps.iter().all(|steps| steps.as_ref().is_some_and(Steps::is_constant))
+            && scan.cutoff_of(piece).is_none())
+        .then_some(())?;
+        let bounds = |&column: &usize| {
+            let extent = piece.extent(&scan.relation, column)?;
+            let (ends, of) =
+                ([extent.least, extent.greatest], scan.relation.columns[column].data_type.arrow());
+            // Both zeros have one rank.
+            let is_exact = steps::has_extent(&of) && !(of.is_floating() && ends.contains(&0));
+            steps::array_of(is_exact.then_some(ends)?.map(Some).into_iter(), &of)
+        };
+        let arrays = scan.projection.iter().map(bounds).collect::<Option<_>>()?;
+        Some((piece.known_rows()?, Columns::new(&scan.projection, arrays, 2)))
+    }
+
+    /// The first row of each run, and the runs' keys.
+    fn runs(&self, plan: &Plan, columns: &Columns) -> Result<(Vec<u32>, Vec<ArrayRef>)> {
+        let (mut firsts, mut stepped) = (vec![0], Vec::new());
+        for (key, steps) in self.keys.iter().zip(&plan.steps) {
+            let inputs = columns.all(&key.formula.inputs)?;
+            let runs = steps.as_ref().and_then(|steps| Some((steps, steps.runs(&inputs[0])?)));
+            match &runs {
+                Some((_, runs)) => firsts.extend(runs.iter().map(|run| run.0)),
+                None if inputs.is_empty() => {}
+                None => {
+                    // Each row has a time of its own, but few differ in their key.
+                    let values = match key.stepwise {
+                        Some(_) => vec![key.formula.evaluate(columns)?],
+                        None => inputs,
+                    };
+                    firsts.extend(runs::firsts(&values[0])?);
+                }
+            }
+            stepped.push(runs);
+        }
+        // This sort merges sorted stretches.
+        firsts.sort();
+        firsts.dedup();
+        let values = self.keys.iter().zip(stepped).map(|(Key { formula, .. }, stepped)| {
+            let Some((steps, runs)) = stepped else {
+                let inputs = formula.inputs.iter().map(|&it| at_rows(columns.get(it)?, &firsts));
+                return formula.apply(inputs.collect::<Result<_>>()?, firsts.len());
+            };
+            let mut run = 0;
+            let step_at = |first: &u32| {
+                run += usize::from(runs.get(run + 1).is_some_and(|next| next.0 <= *first));
+                runs[run].1
+            };
+            taken(&steps.values, firsts.iter().map(step_at).collect())
+        });
+        let values = values.collect::<Result<_>>()?;
+        Ok((firsts, values))
+    }
+
+    pub(super) fn drain(self: Arc<Self>, scan: Arc<StreamScan>, round: usize) -> Rows {
+        let (fold, own) = (self.clone(), scan.clone());
+        let batches = scan.clone().batches(round, move |piece| fold.plan(&own, piece)).fuse();
+        let next = move |mut batches: stream::Fuse<_>| {
+            let (fold, scan) = (self.clone(), scan.clone());
+            async move {
+                let mut groups = Groups::new(&fold, scan.context.reservation("a scan's groups"))?;
+                while let Some((plan, mut columns)) = TryStreamExt::try_next(&mut batches).await? {
+                    let plan: Arc<Plan> = plan;
+                    stop::check()?;
+                    plan.screened.apply(&mut columns, &scan.projection)?;
+                    if columns.rows > 0 && !groups.add(&fold, &plan, &columns)? {
+                        break;
+                    }
+                }
+                Ok(groups.finish(&fold)?.map(|rows| (cut(rows, BATCH_ROWS), batches)))
+            }
+        };
+        stream::try_unfold::<_, _, _, Rows>(batches, next)
+            .map_err(|error: Error| error)
+            .try_flatten()
+            .boxed()
+    }
+}
+
+enum Accumulator {
+    Exact(Box<dyn Accumulate>),
+    Other(Box<dyn GroupsAccumulator>),
+}
+
+impl Accumulator {
+    fn groups(&mut self) -> &mut dyn GroupsAccumulator {
+        match self {
+            Self::Exact(totals) => &mut **totals,
+            Self::Other(other) => &mut **other,
+        }
+    }
+}
+
+/// One thread's groups.
+struct Groups {
+    /// Absent without keys.
+    keys: Option<Box<dyn GroupValues>>,
+    /// By group.
+    counts: Vec<i64>,
+    /// For each call but those that count rows.
+    accumulators: Vec<Accumulator>,
+    of_rows: Vec<usize>,
+    memory: MemoryReservation,
+}
+
+impl Groups {
+    fn new(fold: &Fold, memory: MemoryReservation) -> Result<Self> {
+        let keys = Arc::new(Schema::new(&fold.schema.fields()[..fold.keys.len()]));
+        let keys = (!fold.keys.is_empty()).then(|| new_group_values(keys, &GroupOrdering::None));
+        let accumulators = fold.calls.iter().filter_map(|call| match call {
+            Call::CountRows => None,
+            Call::Other { function, .. } => {
+                Some(match Phase::of(function.fun()).and_then(Phase::of_values) {
+                    Some(totals) => Ok(Accumulator::Exact(totals)),
+                    None => {
+                        function.create_groups_accumulator().map(Accumulator::Other).map_err(error)
+                    }
+                })
+            }
+        });
+        let (keys, accumulators) =
+            (keys.transpose().map_err(error)?, accumulators.collect::<Result<_>>()?);
+        Ok(Self { keys, counts: Vec::new(), accumulators, of_rows: Vec::new(), memory })
+    }
+
+    /// Returns whether there is room for more.
+    fn add(&mut self, fold: &Fold, plan: &Plan, columns: &Columns) -> Result<bool> {
+        let ((firsts, keys), mut of_runs) = (fold.runs(plan, columns)?, vec![0]);
+        if let Some(known) = &mut self.keys {
+            known.intern(&keys, &mut of_runs).map_err(error)?;
+        }
+        let count = self.keys.as_ref().map_or(1, |keys| keys.len());
+        self.counts.resize(count, 0);
+        for (rows, &group) in runs::ranges(&firsts, columns.rows).zip(&of_runs) {
+            self.counts[group] += plan.known_rows.unwrap_or(rows.len() as u64) as i64;
+        }
+        self.of_rows.clear();
+        let mut accumulators = self.accumulators.iter_mut();
+        for call in &fold.calls {
+            let Call::Other { args, filter, best, .. } = call else { continue };
+            let accumulator = accumulators.next().expect("each such call has one");
+            let args = args.iter().map(|arg| arg.evaluate(columns)).collect::<Result<Vec<_>>>()?;
+            let best = best.filter(|_| firsts.len() * MIN_PICKED_ROWS <= columns.rows);
+            if let Some((rows, runs)) = best.and_then(|(arg, best)| best.rows(&args[arg], &firsts))
+            {
+                let args =
+                    args.iter().map(|arg| at_rows(arg, &rows)).collect::<Result<Vec<_>>>()?;
+                let groups = Vec::from_iter(runs.into_iter().map(|run| of_runs[run]));
+                accumulator.groups().update_batch(&args, &groups, None, count).map_err(error)?;
+                continue;
+            }
+            let filter = filter.as_ref().map(|it| it.test(columns)).transpose()?;
+            let passed = filter.as_ref().map_or(columns.rows, BooleanArray::true_count);
+            let runs = || runs::ranges(&firsts, columns.rows).zip(of_runs.iter().copied());
+            if let Accumulator::Exact(totals) = accumulator
+                && (passed == 0
+                    || passed == columns.rows && args.iter().all(|it| it.null_count() == 0))
+            {
+                totals.add_runs(&args, &mut runs().filter(|_| passed > 0), count)?;
+                continue;
+            }
+            if self.of_rows.is_empty() {
+                runs().for_each(|(rows, group)| self.of_rows.resize(rows.end, group));
+            }
+            accumulator
+                .groups()
+                .update_batch(&args, &self.of_rows, filter.as_ref(), count)
+                .map_err(error)?;
+        }
+        let sizes = self
+            .accumulators
+            .iter_mut()
+            .map(|it| it.groups().size())
+            .chain(self.keys.iter().map(|it| it.size()));
+        let bytes = sizes.sum::<usize>() + size_of_val(&self.counts[..]);
+        Ok(bytes < MOST_BYTES
+            && (bytes <= self.memory.size() || self.memory.try_resize(bytes).is_ok()))
+    }
+
+    /// `None` if it has had no row.
+    fn finish(mut self, fold: &Fold) -> Result<Option<RecordBatch>> {
+        let rows = self.counts.len();
+        if rows == 0 {
+            return Ok(None);
+        }
+        let keys = self.keys.as_mut().map(|keys| keys.emit(EmitTo::All)).transpose();
+        let mut columns = keys.map_err(error)?.unwrap_or_default();
+        let counts: ArrayRef = Arc::new(Int64Array::from(self.counts));
+        let mut accumulators = self.accumulators.into_iter();
+        for call in &fold.calls {
+            columns.push(match call {
+                Call::CountRows => counts.clone(),
+                Call::Other { .. } => {
+                    let mut accumulator = accumulators.next().expect("each such call has one");
+                    accumulator.groups().evaluate(EmitTo::All).map_err(error)?
+                }
+            });
+        }
+        batch_of(&fold.schema, columns, rows).map(Some)
+    }
+}

@@ -1,0 +1,315 @@
+//! Handing an aggregate's first phase, or a top-N's order, to the scan of a stream below it.
+//!
+//! This is done where the plan runs, so a fragment is the same for every release.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, ExprSchema, JoinType};
+use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{
+    Aggregate, Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort, TableScan,
+};
+use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+use datafusion::physical_expr::{PhysicalExpr, PhysicalSortExpr, expressions};
+use tidemark_sql::{Phase, TimeGrain, can_fail};
+
+use super::fold::{Call, Fold, Key};
+use super::formula::Formula;
+use super::runs::Best;
+use super::screen::Screen;
+use super::steps::{Stepwise, has_extent, is_ranked_column};
+use super::top::Top;
+use super::{Scan, Work};
+use crate::plan::hints::rename;
+use crate::plan::renamed;
+use crate::plan::two_phase::Phases;
+use crate::tables::scan_schema;
+
+/// A longer top rules out little.
+const MAX_TOP_ROWS: usize = 1 << 16;
+/// A key with a finer grain has too few rows in a run.
+const MIN_GRAIN_US: i64 = 60_000_000;
+
+pub(crate) fn fuse(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let fused = plan.transform_up(|node| {
+        let fused = match &node {
+            LogicalPlan::Aggregate(aggregate) => folded(aggregate),
+            LogicalPlan::Sort(sort) => topped(sort),
+            _ => None,
+        };
+        Ok(fused.map_or(Transformed::no(node), Transformed::yes))
+    });
+    Ok(fused?.data)
+}
+
+/// Expressions of a plan's rows, as expressions of an operator further down.
+struct Descent<'a> {
+    node: &'a LogicalPlan,
+    exprs: Vec<Expr>,
+    /// Of the filters on the way, the lowest first.
+    predicates: Vec<Expr>,
+}
+
+impl<'a> Descent<'a> {
+    /// Goes through projections and filters. `None` if it would have to repeat something volatile.
+    fn from(mut node: &'a LogicalPlan, mut exprs: Vec<Expr>) -> Option<Self> {
+        let mut predicates = Vec::new();
+        loop {
+            (!exprs.iter().chain(&predicates).any(Expr::is_volatile)).then_some(())?;
+            let (sources, input): (Vec<Expr>, _) = match node {
+                LogicalPlan::Projection(it) => (it.expr.clone(), &it.input),
+                LogicalPlan::SubqueryAlias(it) => {
+                    (it.input.schema().iter().map(Expr::from).collect(), &it.input)
+                }
+                LogicalPlan::Filter(it) => {
+                    predicates.insert(0, it.predicate.clone());
+                    node = &it.input;
+                    continue;
+                }
+                _ => return Some(Self { node, exprs, predicates }),
+            };
+            let source = |column: &Column| {
+                Some(sources[node.schema().maybe_index_of_column(column)?].clone().unalias())
+            };
+            for expr in exprs.iter_mut().chain(&mut predicates) {
+                *expr = rename(expr, source)?;
+            }
+            node = input;
+        }
+    }
+}
+
+/// The plain scan of a stream that an operator is, if it is one.
+fn stream_scan(node: &LogicalPlan) -> Option<(&TableScan, &Scan)> {
+    let LogicalPlan::TableScan(table) = node else { return None };
+    let scan: &Scan =
+        table.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()?;
+    (scan.relation.is_stream() && matches!(scan.work, Work::Rows)).then_some((table, scan))
+}
+
+fn topped(sort: &Sort) -> Option<LogicalPlan> {
+    let (rows, key) =
+        (sort.fetch.filter(|it| (1..=MAX_TOP_ROWS).contains(it))?, sort.expr.first()?);
+    let Descent { node, exprs, predicates } = Descent::from(&sort.input, vec![key.expr.clone()])?;
+    let (_, scan) = stream_scan(node)?;
+    let stream = scan_schema(&scan.relation);
+    let formula = Formula::new(&exprs[0], &stream)?;
+    let &[column] = &formula.inputs[..] else { return None };
+    let data_type = stream.field(column).data_type();
+    (has_extent(data_type) && is_ranked_column(&formula.expr, data_type)).then_some(())?;
+    let (screen, best) = (Screen::new(&predicates, &stream)?, Default::default());
+    let top = Top { screen, column, ascends: key.asc, nulls_first: key.nulls_first, rows, best };
+    let source = provider_as_source(Arc::new(Scan { work: Work::Top(top.into()), ..scan.clone() }));
+    let replaced = LogicalPlan::Sort(sort.clone()).transform_up(|node| match node {
+        LogicalPlan::TableScan(table) => Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
+            source: source.clone(),
+            ..table
+        }))),
+        other => Ok(Transformed::no(other)),
+    });
+    Some(replaced.ok()?.data)
+}
+
+fn folded(aggregate: &Aggregate) -> Option<LogicalPlan> {
+    aggregate.input.exists(|node| Ok(stream_scan(node).is_some())).ok()?.then_some(())?;
+    let (phases, results) = Phases::of(aggregate, Default::default())?;
+    let named = Vec::from_iter(phases.keys.iter().chain(&phases.first));
+    let exprs = named.iter().map(|&it| it.clone().unalias()).collect();
+    let first = first_phase(&aggregate.input, exprs, phases.keys.len(), 0)?;
+    let names = Vec::from_iter(named.iter().map(|it| it.schema_name().to_string()));
+    let columns =
+        first.schema().iter().map(Expr::from).zip(&names).map(|(it, name)| it.alias(name));
+    let first = LogicalPlan::Projection(Projection::try_new(columns.collect(), first.into()).ok()?);
+    let keys = names[..phases.groups].iter().map(|name| Column::from_name(name).into()).collect();
+    let second = Aggregate::try_new(first.into(), keys, phases.second).ok()?;
+    renamed(LogicalPlan::Aggregate(second), results, &aggregate.schema).ok()
+}
+
+/// A plan whose columns are some keys and then partial results, for groups that may come many times.
+fn first_phase(
+    input: &LogicalPlan,
+    exprs: Vec<Expr>,
+    keys: usize,
+    joins: usize,
+) -> Option<LogicalPlan> {
+    let Descent { node, exprs, predicates } = Descent::from(input, exprs)?;
+    if let LogicalPlan::Join(join) = node {
+        let is_plain =
+            join.join_type == JoinType::Inner && join.filter.is_none() && !join.on.is_empty();
+        (is_plain && predicates.is_empty()).then_some(())?;
+        return [false, true]
+            .into_iter()
+            .find_map(|is_left| below_join(join, is_left, &exprs, keys, joins));
+    }
+    let (table, scan) = stream_scan(node)?;
+    let (stream, (keys, calls)) = (scan_schema(&scan.relation), exprs.split_at(keys));
+    let keys = keys.iter().map(|it| key(it, scan, &stream)).collect::<Option<Vec<_>>>()?;
+    let calls = calls.iter().map(|it| call(it, &keys, &stream)).collect::<Option<Vec<_>>>()?;
+    let of_calls = calls.iter().map(|call| match call {
+        Call::CountRows => Some(DataType::Int64),
+        Call::Other { function, .. } => Some(function.field().data_type().clone()),
+    });
+    let types = keys.iter().map(|key| key.formula.data_type()).chain(of_calls).enumerate();
+    let fields = types.map(|(at, of)| Some(Field::new(format!("fold.{joins}.{at}"), of?, true)));
+    let schema = Arc::new(Schema::new(fields.collect::<Option<Vec<_>>>()?));
+    let fold = Fold { screen: Screen::new(&predicates, &stream)?, keys, calls, schema };
+    let work = Work::Fold(fold.into(), table.filters.clone());
+    let source = provider_as_source(Arc::new(Scan { work, ..scan.clone() }));
+    LogicalPlanBuilder::scan("fold", source, None).and_then(LogicalPlanBuilder::build).ok()
+}
+
+/// Groups one side by its keys of the join too. The join then repeats a group as it would its rows.
+fn below_join(
+    join: &Join,
+    is_left: bool,
+    exprs: &[Expr],
+    keys: usize,
+    joins: usize,
+) -> Option<LogicalPlan> {
+    let (own, other) = if is_left { (&join.left, &join.right) } else { (&join.right, &join.left) };
+    let is_of = |side: &LogicalPlan, expr: &Expr| {
+        expr.column_refs().iter().all(|column| side.schema().has_column(column))
+    };
+    let pairs =
+        join.on.iter().map(|(left, right)| if is_left { (left, right) } else { (right, left) });
+    let mut lower = Vec::from_iter(pairs.clone().map(|(own, _)| own.clone()));
+    let mut places = Vec::new();
+    let mut lower_keys = lower.len();
+    for (at, expr) in exprs.iter().enumerate() {
+        places.push(match lower.iter().position(|known| known == expr) {
+            _ if at < keys && is_of(other, expr) => None,
+            _ if !is_of(own, expr) || may_fail(expr, own.schema()) => return None,
+            Some(known) => Some(known),
+            None => {
+                lower.push(expr.clone());
+                lower_keys += usize::from(at < keys);
+                Some(lower.len() - 1)
+            }
+        });
+    }
+    let groups = Arc::new(first_phase(own, lower, lower_keys, joins + 1)?);
+    let column = |place: usize| Expr::from(groups.schema().qualified_field(place));
+    let on = pairs.enumerate().map(|(at, (_, theirs))| match is_left {
+        true => (column(at), theirs.clone()),
+        false => (theirs.clone(), column(at)),
+    });
+    let (left, right) = if is_left { (&groups, other) } else { (other, &groups) };
+    let Join { join_type, join_constraint, null_equality, .. } = *join;
+    let (left, right) = (left.clone(), right.clone());
+    let joined = Join::try_new(
+        left,
+        right,
+        on.collect(),
+        None,
+        join_type,
+        join_constraint,
+        null_equality,
+        false,
+    );
+    let columns = exprs.iter().zip(places).enumerate().map(|(at, (expr, place))| {
+        place.map_or_else(|| expr.clone(), column).alias(format!("fold.{joins}.{at}"))
+    });
+    let joined = Arc::new(LogicalPlan::Join(joined.ok()?));
+    Projection::try_new(columns.collect(), joined).map(LogicalPlan::Projection).ok()
+}
+
+/// Whether it may fail for a row that the plan as written would have dropped first.
+fn may_fail(expr: &Expr, columns: &DFSchema) -> bool {
+    let is_time = |column: &Column| {
+        columns
+            .field_from_column(column)
+            .is_ok_and(|it| matches!(it.data_type(), DataType::Timestamp(..)))
+    };
+    let mut found = false;
+    let _never_fails = expr.apply(|part| {
+        if TimeGrain::of(part).is_some() && part.column_refs().into_iter().all(is_time) {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        found |= can_fail(part);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
+}
+
+/// `None` unless rows that are in their stored order mostly share it with their neighbours.
+fn key(expr: &Expr, scan: &Scan, stream: &Schema) -> Option<Key> {
+    let formula = Arc::new(Formula::new(expr, stream)?);
+    let column = match formula.inputs[..] {
+        [] => None,
+        [column] => Some(column),
+        _ => return None,
+    };
+    let is_of_time = column.is_some() && column == scan.relation.time_column;
+    let is_of_dates = is_of_time && *stream.field(column?).data_type() == DataType::Date32;
+    (!formula.data_type()?.is_nested()).then_some(())?;
+    if column.is_none() || column == scan.relation.shard_by() || is_of_dates {
+        let is_flat = formula.inputs.iter().all(|&it| !stream.field(it).data_type().is_nested());
+        return is_flat.then_some(Key { formula, stepwise: None });
+    }
+    let stepwise = Stepwise::of(formula.clone(), stream);
+    let stepwise = stepwise.filter(|it| is_of_time && it.is_as_coarse_as(MIN_GRAIN_US))?;
+    Some(Key { formula, stepwise: Some(stepwise) })
+}
+
+fn call(expr: &Expr, keys: &[Key], stream: &Schema) -> Option<Call> {
+    let Expr::AggregateFunction(AggregateFunction { func, params }) = expr else { return None };
+    let filter = params.filter.as_ref().map(|it| Formula::condition(it, stream));
+    let filter = filter.map_or(Some(None), |formula| Some(Some(Box::new(formula?))))?;
+    let all = params.args.iter().chain(params.order_by.iter().map(|key| &key.expr));
+    let args = all.map(|arg| Formula::new(arg, stream)).collect::<Option<Vec<_>>>()?;
+    let is_plain = !params.distinct && params.null_treatment.is_none();
+    (is_plain
+        && (filter.is_none() || !args.iter().any(|it| may_fail(&it.expr, &DFSchema::empty()))))
+    .then_some(())?;
+    let is_never_null = |arg: &Formula| match arg.column() {
+        Some(column) => !stream.field(column).is_nullable(),
+        None => arg.expr.as_literal().is_some_and(|it| !it.is_null()),
+    };
+    let best = match func.name() {
+        "count" if filter.is_none() && args.iter().all(is_never_null) => {
+            return Some(Call::CountRows);
+        }
+        name @ ("min" | "max") => Some((0, Best { is_greatest: name == "max", with_ties: false })),
+        "first_value" => {
+            let varies =
+                |(at, _): &(usize, _)| keys.iter().all(|key| key.formula.expr != args[*at].expr);
+            let first = (params.args.len()..).zip(&params.order_by).find(varies);
+            let first =
+                first.filter(|(at, _)| args[*at].data_type().is_some_and(|it| !it.is_floating()));
+            first.map(|(at, key)| (at, Best { is_greatest: !key.asc, with_ties: true }))
+        }
+        "count" | "sum" | "bool_and" | "bool_or" | "bit_and" | "bit_or" => None,
+        _ => Phase::of(func).map(|_| None)?,
+    };
+    // The function sees each argument as a column.
+    let fields = args
+        .iter()
+        .enumerate()
+        .map(|(at, it)| Some(Field::new(at.to_string(), it.data_type()?, true)));
+    let schema = Arc::new(Schema::new(fields.collect::<Option<Vec<_>>>()?));
+    let column = |at: usize| {
+        Arc::new(expressions::Column::new(&at.to_string(), at)) as Arc<dyn PhysicalExpr>
+    };
+    let order = (params.args.len()..).zip(&params.order_by).map(|(at, key)| {
+        let options =
+            arrow::compute::SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
+        PhysicalSortExpr::new(column(at), options)
+    });
+    let builder =
+        AggregateExprBuilder::new(func.clone(), (0..params.args.len()).map(column).collect());
+    let function =
+        builder.order_by(order.collect()).schema(schema).alias(func.name()).build().ok()?;
+    let gives = function.field().data_type().clone();
+    let is_narrow = gives.is_primitive() || gives == DataType::Boolean || Phase::of(func).is_some();
+    let best = best.filter(|_| filter.is_none());
+    (is_narrow && function.groups_accumulator_supported()).then(|| Call::Other {
+        function: function.into(),
+        args,
+        filter,
+        best,
+    })
+}
