@@ -12,8 +12,8 @@ use tidemark_sealed::{Layered, Policy, Sealer, Work};
 use tidemark_state::{Changes, Run, StateRead};
 
 /// The switch: the length of a period, such as `1h`. Without it an owner seals nothing, though it
-/// reads and changes what others have sealed. Sealing makes views' history about a tenth of its size
-/// and quicker to scan. It is off until its independent test has passed: see `journal/sealing.md`.
+/// reads and changes what others have sealed. Sealing makes views' history about a seventh of its size
+/// and quicker to scan, for a third more CPU. It is off until its independent test has passed: see `journal/sealing.md`.
 const SWITCH: &str = "TIDEMARK_SEAL_EVERY";
 
 static POLICY: LazyLock<Option<Policy>> = LazyLock::new(|| {
