@@ -73,6 +73,8 @@ Keys in order may lose, since a block from the log is now encoded again once, wh
 
 - **The cache would fill by itself.** In a node whose budget is under 512 MiB, history stayed in memory until three quarters were used, and the cache stops at five eighths. History that is on disk anyway now leaves at a half.
   Large layers that nothing read held the rest, because only saved ones could be displaced.
+- **Smaller pages of an index, and wider tiers, would help everywhere.** With both, the case of 256 MiB took 5.6 reads a row, where the build without them took 1.9. From the disk it took 149 µs a row against the old build's 74,
+  though a large merge fell into that run. Pages have their earlier size again, and a layer whose summaries are on disk its earlier tiers. In the example that made no difference, and **it was not measured in a node again.** Other changes lay between the two builds too.
 - **Prefetching would hide the misses.** Three fifths of the time of reading blocks is in the prefetch instruction itself, presumably waiting for page walks. So fewer lines count, and not earlier ones.
 - **Followers could simply merge less often.** By arithmetic that saves a quarter of their passes, and each pass is dearer. [Adopting](one-merger.md) saves nearly all.
 

@@ -207,7 +207,8 @@ fn should_wait(layers: &[Arc<Layer>]) -> bool {
 fn is_due(layers: &[Arc<Layer>], is_bottom: bool) -> bool {
     let [lowest, above @ ..] = layers else { return false };
     let sum = |of: fn(&Layer) -> u64| above.iter().map(|layer| of(layer)).sum::<u64>();
-    let is_wide = !is_bottom && lowest.bytes >= WIDE_TIERS_FROM_BYTES;
+    // Asking one more layer is dear if its index or filters have to be read.
+    let is_wide = !is_bottom && lowest.bytes >= WIDE_TIERS_FROM_BYTES && !lowest.lacks_summaries();
     let ratio = if is_wide { WIDE_TIER_RATIO } else { TIER_RATIO };
     !above.is_empty()
         && (sum(Layer::entries) >= ratio * lowest.entries()

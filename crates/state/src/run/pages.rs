@@ -2,7 +2,7 @@
 //!
 //! Pages are not part of the stored form. One pass over the index checks it, cuts it into pages, and
 //! notes each one's place, checksum and last key. Both a page and that list grow with the square
-//! root of the index: a run of 100 GiB has pages of about 130 KiB, and a list of ten times that.
+//! root of the index: a run of 100 GiB takes about 400 KiB for each.
 
 use std::ops::Range;
 
@@ -15,8 +15,8 @@ use super::malformed;
 
 /// An index of no more than this is not worth cutting.
 pub const MIN_PAGE_BYTES: u64 = if cfg!(test) { 60 } else { 2 << 10 };
-/// A tenth of what is noted of a page. A look-up parses a whole page, so those are kept the smaller.
-const NOTE_BYTES: u64 = if cfg!(test) { 4 } else { 10 };
+/// About what is noted of a page.
+const NOTE_BYTES: u64 = if cfg!(test) { 4 } else { 100 };
 /// The most that the number of blocks takes.
 const COUNT_BYTES: u64 = 10;
 
