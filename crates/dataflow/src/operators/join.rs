@@ -169,6 +169,10 @@ impl Describe for Join {
 }
 
 impl Operator for Joiner {
+    fn rests(&self) -> bool {
+        true
+    }
+
     fn shape(&self, inputs: &[Rows]) -> Result<Shape> {
         let rows = Rows { types: self.types.clone(), append_only: false };
         let [left, right] = self.sides.each_ref().map(|side| side.keys.clone());

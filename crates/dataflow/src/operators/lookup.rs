@@ -38,6 +38,10 @@ impl Describe for LookupJoin {
 }
 
 impl Operator for Looker {
+    fn rests(&self) -> bool {
+        true
+    }
+
     fn shape(&self, _: &[Rows]) -> Result<Shape> {
         Ok(Shape {
             rows: Rows { types: self.types.clone(), append_only: false },

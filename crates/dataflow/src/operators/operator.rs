@@ -24,7 +24,7 @@ pub trait Operator: Debug + Send + Sync {
 
     /// Turns the changes of its inputs into the changes of its output.
     ///
-    /// It runs once an epoch in every partition, even if nothing changed, with that partition's
+    /// It runs once an epoch in every partition, even if nothing changed unless it [rests](Self::rests), with that partition's
     /// changes, or a slice of them if it is behind: one batch an input, in no order and not
     /// consolidated. The result must not depend on that order. A row's failure goes to
     /// [`Context::raise`]. An `Err` with the code `SUSPENDED` suspends its views, and any other fails
@@ -33,6 +33,11 @@ pub trait Operator: Debug + Send + Sync {
     /// Work that its input does not bound asks the context's meter. Once that has stopped it, it
     /// returns anything, and all that it did is undone.
     fn run(&self, context: &mut Context, inputs: Vec<Batch>) -> Result<Batch>;
+
+    /// Whether it has nothing to do without changes or a backlog, and so need not run then.
+    fn rests(&self) -> bool {
+        false
+    }
 
     /// Where the entries of its first few arrangements go when their partition is split.
     fn placements(&self) -> Vec<Placement<'_>> {

@@ -46,6 +46,10 @@ impl Describe for TopN {
 }
 
 impl Operator for Pager {
+    fn rests(&self) -> bool {
+        !self.is_share()
+    }
+
     fn grouped_by(&self) -> &[usize] {
         &self.spec.group
     }

@@ -25,6 +25,8 @@ const MAX_NEAR: usize = 1 << 17;
 const SAMPLE_ROWS: usize = 256;
 /// With more values outside that range, all go through the cache.
 const MAX_STRAYS: usize = 16;
+/// So many rows tell whether a batch's values repeat.
+const MIN_TELLING_ROWS: usize = 100;
 /// So many rows at a time are checked for having one value.
 const STRETCH_ROWS: usize = 128;
 
@@ -43,9 +45,19 @@ struct Values {
     count: u32,
     null: u32,
     new_rows: Vec<u32>,
+    batch_rows: usize,
 }
 
 impl Values {
+    /// How many more values the batch will bring after a row, if most rows so far were new.
+    fn expected_after(&self, row: usize) -> usize {
+        if row >= MIN_TELLING_ROWS && 2 * self.new_rows.len() > row {
+            self.batch_rows - row
+        } else {
+            0
+        }
+    }
+
     fn admit(&mut self, row: usize) -> u32 {
         self.new_rows.push(row as u32);
         self.count += 1;
@@ -83,7 +95,7 @@ impl Dictionary {
             data_type: data_type.clone(),
             words: Words::default(),
             strings: Strings::default(),
-            values: Values { count: 0, null: NONE, new_rows: Vec::new() },
+            values: Values { count: 0, null: NONE, new_rows: Vec::new(), batch_rows: 0 },
             pieces: Vec::new(),
         }
     }
@@ -100,6 +112,7 @@ impl Dictionary {
 
     /// Each row's number.
     pub fn assign(&mut self, column: &ArrayRef) -> Vec<u32> {
+        self.values.batch_rows = column.len();
         let (values, nulls) = (&mut self.values, column.nulls());
         let (words, strings) = (&mut self.words, &mut self.strings);
         let numbers = match Class::of(&self.data_type) {
@@ -236,7 +249,7 @@ impl Words {
     ) -> u32 {
         let number = near.get_mut(word.wrapping_sub(least) as usize).unwrap_or_else(|| {
             if all.len() == all.capacity() {
-                all.reserve(spare_for(all.len()));
+                all.reserve(spare_for(all.len()).max(values.expected_after(row)));
             }
             all.entry(word).or_insert(NONE)
         });

@@ -2,7 +2,7 @@
 //!
 //! Most bits of a batch of keys are the same in all of them: markers, the high bytes of ids, the
 //! day of a time. The first few dozen that do vary are packed into one word with the row's position,
-//! and only rows that tie on those are compared as bytes.
+//! and rows that tie on those are sorted by their next ones. Only a few are compared as bytes.
 
 use tidemark_state::{compare, same};
 
@@ -10,6 +10,9 @@ use crate::ByteRows;
 
 /// Bits that vary are looked for in this many words at the front of each row.
 const HEAD_WORDS: usize = 4;
+const HEAD_BYTES: usize = 8 * HEAD_WORDS;
+/// Rows that still tie after so many sorts are compared as bytes.
+const MAX_ROUNDS: u32 = 5;
 /// Fewer rows are compared directly.
 const MIN_PACKED_ROWS: usize = 24;
 
@@ -33,11 +36,11 @@ impl Order {
     }
 
     pub fn by<'k>(count: usize, key: impl Fn(usize) -> &'k [u8]) -> Self {
-        let mut order = Self { rows: Vec::with_capacity(count), starts: Vec::new() };
+        let mut order = Self { rows: Vec::from_iter(0..count as u32), starts: Vec::new() };
         order.starts.reserve_exact(count + 1);
         if !order.take_if_sorted(count, &key) {
             order.starts.clear();
-            order.sort(count, &key);
+            sort((&mut order.rows, 0), &key, (0, MAX_ROUNDS), &mut order.starts);
         }
         order.starts.push(count as u32);
         order
@@ -72,38 +75,51 @@ impl Order {
                 std::cmp::Ordering::Greater => return false,
             }
         }
-        self.rows.extend(0..count as u32);
         true
     }
+}
 
-    fn sort<'k>(&mut self, count: usize, key: impl Fn(usize) -> &'k [u8]) {
-        let row_bits = usize::BITS - count.leading_zeros();
-        let (fields, is_whole) = match count < MIN_PACKED_ROWS {
-            true => (Vec::new(), false),
-            false => varying((0..count).map(&key), u64::BITS - row_bits),
+/// Sorts some ascending rows, which begin at the place `first` among all, and lists where their groups start.
+/// Their keys agree in `skipped` bytes. Ties are sorted in the same way, up to so many more `rounds`.
+fn sort<'k>(
+    (rows, first): (&mut [u32], usize),
+    key: &impl Fn(usize) -> &'k [u8],
+    (skipped, rounds): (usize, u32),
+    starts: &mut Vec<u32>,
+) {
+    let key_of = |row: u32| &key(row as usize)[skipped..];
+    if rows.len() < MIN_PACKED_ROWS || rounds == 0 {
+        rows.sort_by(|&a, &b| compare(key_of(a), key_of(b)));
+        let is_new = |&at: &usize| at == 0 || !same(key_of(rows[at - 1]), key_of(rows[at]));
+        return starts.extend((0..rows.len()).filter(is_new).map(|at| (first + at) as u32));
+    }
+    let row_bits = u32::BITS - rows[rows.len() - 1].leading_zeros();
+    let (fields, is_whole) = varying(rows.iter().map(|&row| key_of(row)), u64::BITS - row_bits);
+    if fields.is_empty() && !is_whole {
+        let are_long = rows.iter().all(|&row| key_of(row).len() >= HEAD_BYTES);
+        let next = if are_long { (skipped + HEAD_BYTES, rounds - 1) } else { (skipped, 0) };
+        return sort((rows, first), key, next, starts);
+    }
+    let pack = |&row: &u32| {
+        let key = key_of(row);
+        let add = |packed: u64, field: &Field| {
+            packed << field.bits | word(key, field.word) >> field.shift & ((1 << field.bits) - 1)
         };
-        let pack = |row: usize| {
-            let key = key(row);
-            let add = |packed: u64, field: &Field| {
-                packed << field.bits
-                    | word(key, field.word) >> field.shift & ((1 << field.bits) - 1)
-            };
-            fields.iter().fold(0, add) << row_bits | row as u64
-        };
-        let mut packed: Vec<u64> = (0..count).map(pack).collect();
-        packed.sort_unstable();
-        self.rows.extend(packed.iter().map(|entry| (entry & ((1 << row_bits) - 1)) as u32));
-        let mut start = 0;
-        for tied in packed.chunk_by(|a, b| a >> row_bits == b >> row_bits) {
-            self.starts.push(start as u32);
-            if tied.len() > 1 && !is_whole {
-                let (rows, key) = (&mut self.rows[start..][..tied.len()], |row| key(row as usize));
-                rows.sort_by(|&a, &b| compare(key(a), key(b)));
-                let later = (1..rows.len()).filter(|&at| !same(key(rows[at - 1]), key(rows[at])));
-                self.starts.extend(later.map(|at| (start + at) as u32));
+        fields.iter().fold(0, add) << row_bits | u64::from(row)
+    };
+    let mut packed: Vec<u64> = rows.iter().map(pack).collect();
+    packed.sort_unstable();
+    rows.iter_mut().zip(&packed).for_each(|(row, it)| *row = (it & ((1 << row_bits) - 1)) as u32);
+    let mut start = 0;
+    for tied in packed.chunk_by(|a, b| a >> row_bits == b >> row_bits) {
+        match tied.len() > 1 && !is_whole {
+            true => {
+                let own = (&mut rows[start..][..tied.len()], first + start);
+                sort(own, key, (skipped, rounds - 1), starts)
             }
-            start += tied.len();
+            false => starts.push((first + start) as u32),
         }
+        start += tied.len();
     }
 }
 
@@ -151,7 +167,7 @@ fn word(key: &[u8], number: usize) -> u64 {
 fn varying<'k>(mut keys: impl Iterator<Item = &'k [u8]>, mut room_bits: u32) -> (Vec<Field>, bool) {
     let first = keys.next().unwrap_or_default();
     let head: [u64; HEAD_WORDS] = std::array::from_fn(|number| word(first, number));
-    let (mut masks, mut is_whole) = ([0; HEAD_WORDS], first.len() <= 8 * HEAD_WORDS);
+    let (mut masks, mut is_whole) = ([0; HEAD_WORDS], first.len() <= HEAD_BYTES);
     for key in keys {
         is_whole &= key.len() == first.len();
         for number in 0..key.len().max(first.len()).div_ceil(8).min(HEAD_WORDS) {
@@ -186,9 +202,9 @@ mod tests {
     proptest! {
         #[test]
         fn rows_are_sorted_and_grouped_as_slices_are(
-            base in prop::collection::vec(any::<u8>(), 0..40),
-            places in prop::collection::vec((0..40usize, any::<u8>()), 0..12),
-            (count, seed, are_ragged) in (0..200usize, any::<u64>(), any::<bool>()),
+            base in prop::collection::vec(any::<u8>(), 0..90),
+            places in prop::collection::vec((0..90usize, any::<u8>()), 0..30),
+            (count, seed, are_ragged) in (0..600usize, any::<u64>(), any::<bool>()),
         ) {
             let (mut random, mut keys) = (fastrand::Rng::with_seed(seed), ByteRows::default());
             for _ in 0..count {

@@ -150,7 +150,11 @@ impl Tasks<'_> {
         };
         step.keeps_plan()
             && task.inputs.iter().all(|&it| shared.flows[it].is_none() && !shared.is_behind[it])
-            && task.work.executor().rests(&Mail { task, inbox: shared.inbox })
+            && task.work.executor().rests(&Mail {
+                task,
+                inbox: shared.inbox,
+                owed: &self.workspace.owed,
+            })
             && step.plan.gates.of(id).all(is_open)
             && !shared.mendings.contains_key(&task.state)
             && !step.plan.imports.heritages.contains_key(&id)

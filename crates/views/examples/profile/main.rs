@@ -5,7 +5,9 @@
 //! `rereads`, which times only the readers' work, that many times over one epoch's rows. It ends with
 //! the costliest `operators`, counted `from` an epoch on.
 //!
-//! `meters=N` runs so many scattered meters instead, under the views of `meters.sql`. For another workload, `sql` names a script of tables and then views, and `rows` a folder with an Arrow stream
+//! `meters=N` runs so many scattered meters instead, under the views of `meters.sql`, and `text=1` names them by text.
+//! `state_mib` is the memory of all stores and heads, and `heads_from_kib` the least state that has heads.
+//! For another workload, `sql` names a script of tables and then views, and `rows` a folder with an Arrow stream
 //! `TABLE.arrows` for each table. An epoch takes `batches` of each stream's.
 
 #![allow(dead_code, reason = "the tests' engine has more than a profile needs")]
@@ -68,7 +70,7 @@ fn main() {
         |name: usize| Store::open(dir.path().join(name.to_string()), budget.clone()).unwrap();
     engine.stores = (0..number("partitions", 12)).map(open).collect();
     let script = argument("sql").map(|path| std::fs::read_to_string(path).unwrap());
-    let script = script.or(argument("meters").map(|_| meters::SCRIPT.into()));
+    let script = script.or(argument("meters").map(|_| meters::script(number("text", 0) == 1)));
     let (tables, views) = match &script {
         Some(script) => script.split_at(script.find("CREATE MATERIALIZED").unwrap()),
         None => (schema::HALVARD_TABLES, schema::HALVARD_VIEWS),
@@ -164,7 +166,8 @@ fn report(engine: &Engine, rows: usize) {
 
 fn write(engine: &mut Engine, table: &str, columns: Vec<ArrayRef>) {
     let schema = engine.catalog.find(table).unwrap().schema();
-    engine.write(table, Op::Insert, RecordBatch::try_new(schema, columns).unwrap());
+    let typed = columns.iter().zip(schema.fields()).map(|it| cast(it.0, it.1.data_type()).unwrap());
+    engine.write(table, Op::Insert, RecordBatch::try_new(schema.clone(), typed.collect()).unwrap());
 }
 
 /// One table's rows in a file.
@@ -174,8 +177,7 @@ impl Recorded {
     fn write(&mut self, engine: &mut Engine, batches: usize) {
         let schema = engine.catalog.find(&self.0).unwrap().schema();
         for batch in self.1.by_ref().take(batches).map(Result::unwrap) {
-            let fields = schema.fields().iter();
-            let columns = fields.map(|it| cast(&batch[it.name()], it.data_type()).unwrap());
+            let columns = schema.fields().iter().map(|it| batch[it.name()].clone());
             write(engine, &self.0, columns.collect());
         }
     }

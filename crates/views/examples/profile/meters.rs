@@ -10,11 +10,16 @@ use tidemark_catalog::UTC;
 use crate::engine::Engine;
 use crate::write;
 
-pub const SCRIPT: &str = include_str!("meters.sql");
 const TARIFFS: i32 = 20;
 const WAVE_MICROS: i64 = 900_000_000;
 const WRITE_ROWS: usize = 20_000;
 const LOADED_PER_EPOCH: usize = 500_000;
+
+pub fn script(has_text_keys: bool) -> String {
+    let key = if has_text_keys { "text" } else { "int" };
+    let script = include_str!("meters.sql").replace("meter int", &format!("meter {key}"));
+    script.replace("id int", &format!("id {key}"))
+}
 
 pub struct Meters {
     ids: Vec<i32>,

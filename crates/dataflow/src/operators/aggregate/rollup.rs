@@ -104,6 +104,10 @@ impl Rollups {
         self.dimension.0
     }
 
+    pub fn facts(&self) -> ArrangementId {
+        self.facts.0
+    }
+
     /// `untaken` is the backlog of the dimension's changes, if there is one.
     pub fn probe(
         &self,

@@ -119,6 +119,10 @@ impl Describe for Window {
 }
 
 impl Operator for Windower {
+    fn rests(&self) -> bool {
+        !matches!(&self.method, Method::Piecewise(calls) if calls.has_setting())
+    }
+
     fn grouped_by(&self) -> &[usize] {
         &self.partition
     }

@@ -109,6 +109,10 @@ impl Execute for Probe {
         Ok(None)
     }
 
+    fn rests(&self, mail: &Mail) -> bool {
+        !mail.owed.facts.contains_key(&self.0.facts())
+    }
+
     fn minds_its_gate(&self) -> bool {
         true
     }

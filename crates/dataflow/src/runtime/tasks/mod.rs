@@ -10,6 +10,7 @@ use tidemark_base::Result;
 
 use crate::operators::aggregate::met::Untaken;
 use crate::operators::flow::{Flow, Flows};
+use crate::operators::operator::Owed;
 use crate::plan::task::{Sender, Task, Work};
 use crate::row::mail::{Address, Inbox, Letters, Outbox, TaskId};
 use crate::runtime::turn::Tasks;
@@ -64,10 +65,11 @@ impl Work {
     }
 }
 
-/// The letters that a task's inputs have sent.
+/// What a task is given besides flows: its inputs' letters, and the rows that the epoch has deferred.
 pub(crate) struct Mail<'a> {
     pub task: &'a Task,
     pub inbox: &'a Inbox,
+    pub owed: &'a Owed,
 }
 
 impl Mail<'_> {

@@ -163,6 +163,10 @@ impl Execute for Apply {
         give(self.operator.run(&mut turn.context, inputs)?)
     }
 
+    fn rests(&self, _: &Mail) -> bool {
+        self.operator.rests()
+    }
+
     fn can_be_undone(&self) -> bool {
         true
     }

@@ -2,7 +2,7 @@
 
 use tidemark_base::Result;
 
-use super::{Execute, Turn};
+use super::{Execute, Mail, Turn};
 use crate::operators::aggregate::Audience;
 use crate::operators::flow::Flow;
 use crate::plan::derived::Derived;
@@ -34,6 +34,11 @@ impl Execute for Rank {
             }
         }
         Ok(Some(Flow::Rows(changes)))
+    }
+
+    fn rests(&self, mail: &Mail) -> bool {
+        [Audience::All, Audience::Owed].iter().all(|it| mail.has_none(0, it.port(self.port)))
+            && !mail.owed.offers.contains_key(&mail.task.state)
     }
 }
 
