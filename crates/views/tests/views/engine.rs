@@ -192,7 +192,7 @@ impl Engine {
             is_selective: seed % 5 == 4,
         };
         // Every arrangement has heads, but under some seeds only a few find room.
-        let room = Budget::new("heads", [1 << 30, 128 << 10][seed as usize % 2]);
+        let room = Budget::new("heads", [1 << 30, 400 << 10][seed as usize % 2]);
         let heads = HeadPolicy { min_stored_bytes: 0, ..HeadPolicy::within(&room) };
         Self {
             catalog: Catalog::default(),

@@ -17,6 +17,12 @@ impl Room {
         Self([&policy.share, &policy.memory].map(|budget| budget.charge(0)))
     }
 
+    /// Whether there is room for any page.
+    pub fn is_left(&self) -> bool {
+        let budget = self.0[0].budget();
+        budget.used_bytes() + PAGE_CELLS * (MAX_CELL_BYTES + 1) <= budget.limit_bytes()
+    }
+
     pub fn grow(&mut self, bytes: usize) -> bool {
         let [share, all] = &mut self.0;
         let budget = share.budget();

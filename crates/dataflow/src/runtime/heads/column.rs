@@ -15,8 +15,10 @@ use crate::row::limits::HeadPolicy;
 /// A column is judged once it has been asked for each key this many times. The first time it has none.
 const JUDGED_AFTER_ROUNDS: usize = 4;
 const MIN_JUDGED_LOOKUPS: usize = 1 << 16;
-/// It is of use if it answers one look-up in so many.
-const USEFUL_ONE_IN: usize = 4;
+/// It is of use if it answers one look-up in so many, and half of those that find an entry.
+const USEFUL_ONE_IN: usize = 8;
+
+type Found<'a> = dyn FnMut(usize, &[u8]) + 'a;
 
 pub(super) struct Column {
     /// The start of its keys that is the partition key.
@@ -26,13 +28,21 @@ pub(super) struct Column {
     cells: Cells,
     /// A committed run that it has yet to take in.
     pub pending: Option<Run>,
+    score: Score,
+}
+
+/// Since a column was last judged.
+#[derive(Default)]
+struct Score {
     lookups: usize,
     hits: usize,
+    /// The entries that only the stored state had.
+    misses: usize,
 }
 
 /// Some puts and deletes, copied so that their slots can be sought together.
 #[derive(Default)]
-pub(super) struct Entries {
+struct Entries {
     keys: ByteRows,
     values: ByteRows,
     are_deleted: Vec<bool>,
@@ -40,11 +50,36 @@ pub(super) struct Entries {
 
 impl Column {
     pub fn new(stem: Stem, directory: Arc<RwLock<Directory>>, policy: &HeadPolicy) -> Self {
-        Self { stem, directory, cells: Cells::new(policy), pending: None, lookups: 0, hits: 0 }
+        Self { stem, directory, cells: Cells::new(policy), pending: None, score: Score::default() }
     }
 
-    /// Gives `found` those of the keys that it has, and returns the indexes of the others.
-    pub fn get_many(&mut self, keys: &[&[u8]], found: &mut dyn FnMut(usize, &[u8])) -> Vec<usize> {
+    /// Looks keys up, those that it lacks in the `stored` state, and learns what that finds.
+    pub fn get_many(
+        &mut self,
+        keys: &[&[u8]],
+        stored: impl FnOnce(&[&[u8]], &mut Found) -> Result<()>,
+        found: &mut Found,
+    ) -> Result<()> {
+        self.catch_up()?;
+        let (missing, mut learnt) = (self.get_own(keys, found), Entries::default());
+        let (wanted, can_grow) =
+            (Vec::from_iter(missing.iter().map(|it| keys[it.0])), self.cells.room.is_left());
+        stored(&wanted, &mut |at, value| {
+            let (index, has_slot) = missing[at];
+            self.score.misses += 1;
+            if has_slot || can_grow {
+                self.note(&mut learnt, keys[index], Some(value));
+            }
+            found(index, value);
+        })?;
+        self.take(&mut learnt);
+        self.score.lookups += keys.len();
+        self.score.hits += keys.len() - missing.len();
+        Ok(())
+    }
+
+    /// Returns the index of each key that it lacks, and whether that has a slot.
+    fn get_own(&self, keys: &[&[u8]], found: &mut Found) -> Vec<(usize, bool)> {
         let (directory, mut missing) = (self.directory.read(), Vec::new());
         for (keys, first) in keys.chunks(AT_ONCE).zip((0..).step_by(AT_ONCE)) {
             let (stems, slots) = self.locate(&directory, keys.iter().copied());
@@ -53,20 +88,21 @@ impl Column {
                     Some((rest, value)) if same(rest, &key[stems[at].len()..]) => {
                         found(first + at, value)
                     }
-                    _ => missing.push(first + at),
+                    _ => missing.push((first + at, slots[at] != NONE)),
                 }
             }
         }
-        self.lookups += keys.len();
-        self.hits += keys.len() - missing.len();
         missing
     }
 
     /// Whether it has lately been asked mostly for what it did not have.
     pub fn is_useless(&mut self) -> bool {
         let enough = MIN_JUDGED_LOOKUPS.max(JUDGED_AFTER_ROUNDS * self.directory.read().len());
-        self.lookups >= enough
-            && std::mem::take(&mut self.hits) * USEFUL_ONE_IN < std::mem::take(&mut self.lookups)
+        if self.score.lookups < enough {
+            return false;
+        }
+        let Score { lookups, hits, misses } = std::mem::take(&mut self.score);
+        hits < misses || hits * USEFUL_ONE_IN < lookups
     }
 
     pub fn catch_up(&mut self) -> Result<()> {
@@ -80,7 +116,7 @@ impl Column {
 
     /// Notes that the arrangement has an entry, or no longer has it. It counts once all are [taken](Self::take).
     #[inline]
-    pub fn note(&mut self, entries: &mut Entries, key: &[u8], value: Option<&[u8]>) {
+    fn note(&mut self, entries: &mut Entries, key: &[u8], value: Option<&[u8]>) {
         entries.keys.push(key);
         entries.values.push(value.unwrap_or_default());
         entries.are_deleted.push(value.is_none());
@@ -89,10 +125,10 @@ impl Column {
         }
     }
 
-    pub fn take(&mut self, entries: &mut Entries) {
+    fn take(&mut self, entries: &mut Entries) {
         let Entries { keys, values, are_deleted } = entries;
         let (stems, mut slots) = self.locate(&self.directory.read(), keys.iter());
-        if slots[..keys.len()].contains(&NONE) {
+        if slots[..keys.len()].contains(&NONE) && self.cells.room.is_left() {
             let mut directory = self.directory.write();
             // One that is deleted may have been added just before.
             for at in 0..keys.len() {
@@ -154,13 +190,16 @@ mod tests {
 
     #[test]
     fn columns_that_share_a_directory_give_only_what_is_stored_and_keep_to_their_memory() {
-        for (seed, room_bytes) in [(1, 1 << 30), (2, 400 << 10), (3, 40 << 10)] {
+        for (seed, room_bytes) in [(1, 1 << 30), (2, 600 << 10), (3, 300 << 10)] {
             let (mut random, memory) =
                 (fastrand::Rng::with_seed(seed), Budget::new("", room_bytes));
             let policy = HeadPolicy::within(&memory);
             let directory = Arc::new(RwLock::new(Directory::new(&policy)));
             let column = || Column::new(Stem(vec![Field::Terminated]), directory.clone(), &policy);
-            let mut all = [(column(), BTreeMap::new()), (column(), BTreeMap::new())];
+            let mut all = [
+                (column(), BTreeMap::<Vec<u8>, Option<Vec<u8>>>::new()),
+                (column(), BTreeMap::new()),
+            ];
             let mut hits = 0;
             for round in 0..40 {
                 let (column, stored) = &mut all[round % 2];
@@ -172,14 +211,21 @@ mod tests {
                     edits.insert(key.into_bytes(), Some(value).filter(|_| random.u8(..8) > 0));
                 }
                 let keys = Vec::from_iter(edits.keys().map(Vec::as_slice));
-                let mut check = |at: usize, value: &[u8]| {
-                    assert_eq!(stored.get(keys[at]), Some(&Some(value.to_vec())));
+                let get = |key: &[u8]| stored.get(key).cloned().flatten();
+                let look_up = |missing: &[&[u8]], found: &mut Found| {
+                    hits += keys.len() - missing.len();
+                    let values = missing.iter().enumerate().map(|(at, key)| (at, get(key)));
+                    values.for_each(|(at, value)| value.iter().for_each(|it| found(at, it)));
+                    Ok(())
                 };
-                hits += keys.len() - column.get_many(&keys, &mut check).len();
+                let mut found = vec![None; keys.len()];
+                column
+                    .get_many(&keys, look_up, &mut |at, it| found[at] = Some(it.to_vec()))
+                    .unwrap();
+                assert_eq!(found, Vec::from_iter(keys.iter().map(|key| get(key))));
                 let mut run = RunBuilder::new();
                 edits.iter().for_each(|(key, value)| run.push(key, value.as_deref()));
                 column.pending = Some(run.finish());
-                column.catch_up().unwrap();
                 stored.extend(edits);
             }
             assert!(hits > if seed == 1 { 5000 } else { 0 }, "{hits}");

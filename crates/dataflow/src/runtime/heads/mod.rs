@@ -15,16 +15,17 @@ mod cells;
 mod column;
 mod directory;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidemark_base::{ArrangementId, Result};
+use tidemark_base::{ArrangementId, Result, Timestamp};
 use tidemark_state::{Changes, KeyRange, Run, Search, StateRead, Stem, Visit};
 
 use self::cells::MAX_CELL_BYTES;
-use self::column::{Column, Entries};
+use self::column::Column;
 use self::directory::Directory;
 use crate::Step;
 use crate::operators::arrangement::stem_of;
@@ -32,6 +33,8 @@ use crate::plan::placement::prefix_of;
 
 /// A column is started by a look-up of so many keys, of which half are found.
 const MIN_KEYS: usize = 16;
+/// One that was of no use is not started again for this long.
+const PAUSE: Duration = Duration::from_secs(3600);
 
 /// One partition's.
 #[derive(Default)]
@@ -44,8 +47,8 @@ pub(crate) struct Heads {
 #[derive(Default)]
 struct Columns {
     all: BTreeMap<ArrangementId, Arc<Mutex<Column>>>,
-    /// The arrangements that can have none, or whose column was of no use.
-    barred: BTreeSet<ArrangementId>,
+    /// The arrangements that can have none, or whose column was of no use, and when they are tried again.
+    barred: BTreeMap<ArrangementId, Timestamp>,
     /// Columns whose keys have one form share one, as those are most often the same keys.
     directories: Vec<(Stem, Weak<RwLock<Directory>>)>,
 }
@@ -61,7 +64,7 @@ impl Heads {
         let Columns { all, barred, .. } = &mut *self.columns.lock();
         let is_kept = |id: &ArrangementId| !changes.dropped.iter().any(|it| it.contains(id));
         all.retain(|id, _| is_kept(id));
-        barred.retain(is_kept);
+        barred.retain(|id, _| is_kept(id));
         let run = |id: &ArrangementId| Some((*id, changes.runs.get(id)?.clone()));
         self.staged = all.keys().filter_map(run).collect();
     }
@@ -119,11 +122,11 @@ impl Headed {
 
     fn start(&self, id: ArrangementId) {
         let Columns { all, barred, directories } = &mut *self.columns.lock();
-        if barred.contains(&id) || all.contains_key(&id) {
+        if barred.get(&id).is_some_and(|until| self.step.now < *until) || all.contains_key(&id) {
             return;
         }
         let Some(types) = prefix_of(&self.step.plan, id).filter(|types| !types.is_empty()) else {
-            barred.insert(id);
+            barred.insert(id, self.step.now + PAUSE);
             return;
         };
         let (stem, policy) =
@@ -149,19 +152,12 @@ impl StateRead for Headed {
         let column = self.columns.lock().all.get(&id).cloned();
         let Some(column) = column else { return self.get_and_judge(id, keys, found) };
         let mut own = column.lock();
-        own.catch_up()?;
-        let (missing, mut learnt) = (own.get_many(keys, found), Entries::default());
-        let wanted = Vec::from_iter(missing.iter().map(|&index| keys[index]));
-        self.stored.get_many(id, &wanted, &mut |index, value| {
-            own.note(&mut learnt, wanted[index], Some(value));
-            found(missing[index], value);
-        })?;
-        own.take(&mut learnt);
+        own.get_many(keys, |keys, found| self.stored.get_many(id, keys, found), found)?;
         if own.is_useless() {
             drop(own);
             let Columns { all, barred, .. } = &mut *self.columns.lock();
             all.remove(&id);
-            barred.insert(id);
+            barred.insert(id, self.step.now + PAUSE);
         }
         Ok(())
     }
