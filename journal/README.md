@@ -111,6 +111,9 @@ Figures here are of the code at the time. [The manual](../README.md#documentatio
 | [cache-misses](cache-misses.md) | Prefetching view state, and what link-time optimization and fewer partitions would gain |
 | [row-loops](row-loops.md) | Prefetching long keys and filters, numbering that did not gain, and what a row still costs |
 | [small-loads](small-loads.md) | Where 50,000 rows/s spend their cores; kept blocks for nodes of 2 GiB; what fewer partitions gain |
+| [heads](heads.md) | Finding each key's newest entries by a hash, and what a scattered row still costs |
+| [appends](appends.md) | A tail for each window partition, so that an appended row costs the same at any age |
+| [idle-views](idle-views.md) | Skipping the tasks and reports of views that get no rows, and creating thousands |
 | [resident-keys](resident-keys.md) | Mirrors by slot, aggregates that wait with their top, and why the CPU again did not halve |
 | [dataflow-layers](dataflow-layers.md) | Four folders that import one way, and one trait for tasks |
 | [copies](copies.md) | Operators that keep no copy of their input, and views that are not stored |
