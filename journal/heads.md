@@ -50,7 +50,7 @@ row ran side by side, once. They are nanoseconds for a row. [Each operator's cos
 The second and third workloads get no heads. Their arrangements are small, or their keys are new.
 
 **With 64 MiB they first cost 20%:** 6,170 against 5,110. A quarter of the keys had room, and each of the others was sought three times and tried to enter twice.
-A full directory now takes no more keys, and a column that answers under half of what is found is dropped for an hour. SHORT
+A full directory now takes no more keys, and a column that answers under half of what is found is dropped for an hour. That mend has not been measured. Before it, a second run lost 8% at 64 MiB (5,994 against 5,556), and 128 MiB came out even (5,537 against 5,512).
 
 ## Smaller changes
 
