@@ -78,3 +78,5 @@ A row costs 5.4 µs with one replica's store, before its write. So this does not
 3. **Joins of two streams** spend 1.5 to 2 µs on each seek by a prefix. The third workload is mostly that, and has not changed.
 4. **A dimension is still stored once for each join** that does not share it.
 5. Heads could outlive an attempt that is cut short, if each knew its version.
+
+Heads have not been compared with a store that caches its pages, nor run at ten million meters. Both come before any of the above.
