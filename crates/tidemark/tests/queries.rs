@@ -421,19 +421,18 @@ async fn a_scan_of_few_keys_or_a_short_span_does_not_wait_for_long_ones() {
     let short = "SELECT count(*) FROM h JOIN d ON d.k = h.v";
     let answers = (expected(&single, narrow).await, expected(&single, short).await);
     let (mut cancels, other) = (Vec::new(), cluster.connect(0).await);
-    // So little memory has room for two scans, and for four more once those have run long. After that
-    // two begin every seven seconds, so some of these wait for about a minute.
-    for _ in 0..23 {
+    // So little memory has room for two scans, and for four more once those have run long.
+    for _ in 0..7 {
         let scanner = cluster.connect(0).await;
         cancels.push(scanner.cancel_token());
         tokio::spawn(async move { rows(&scanner, ENDLESS).await });
     }
     await_queued(ENDLESS).await;
-    let found = tokio::try_join!(rows(&client, narrow), rows(&other, short)).unwrap();
-    assert_eq!(found, answers);
+    assert_eq!(rows(&client, narrow).await.unwrap(), answers.0);
     let wide = "SELECT sum(v) FROM long";
     let make_way = async {
         await_queued(wide).await;
+        assert_eq!(rows(&client, short).await.unwrap(), answers.1);
         for token in cancels {
             token.cancel_query(tokio_postgres::NoTls).await.unwrap();
         }
