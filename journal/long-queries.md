@@ -50,5 +50,7 @@ A round ends when its last lot does, so a plan that takes a minute for a segment
 The gateway prunes two of its own regions, and takes their share for the table's. Beside the 40 scans the hour then took 0.18 s, and 0.46 s at worst of 30, against 0.14 s alone in that run.
 Long scans that wait are ordered by that estimate, with ageing.
 
-**Open.** A short scan's tasks have the better threads, but its gateway's part still runs on those of long scans. In a debug build with two such threads, on an overloaded machine, two short queries took 48 s beside seven endless joins, and that is the likely cause. A query on trial should run wholly on the better threads.
+**A wrong turn.** A join whose condition merely had an `=` counted as keyed, so endless joins of small tables filled the short scans' turns, and a short scan waited 48 s. Only a real key counts now.
+
+**Open.** A stage is judged by its rows alone, so one with a slow expression or a hot key can still hold a short turn. A short scan's gateway part runs on the threads of long scans.
 Those that run share the CPU evenly. Lookups moved from niceness 15 to 9 with the short scans, and the effect of that on freshness was not measured. Limits for a group of roles are not built.

@@ -79,7 +79,9 @@ impl Class {
     /// That of a scan's stage that reads few rows. Without a join's key, even those may take long.
     pub(crate) fn for_short(plan: &LogicalPlan) -> Self {
         let mut multiplies = false;
-        visit(plan, |node| multiplies |= matches!(node, LogicalPlan::Join(join) if !has_key(join)));
+        visit(plan, |node| {
+            multiplies |= matches!(node, LogicalPlan::Join(join) if join.on.is_empty())
+        });
         match Since::require("a short scan") {
             _ if multiplies => Self::Scan,
             Ok(since) => Self::Short(since),
