@@ -86,7 +86,7 @@ impl Parking {
         let deadline = Instant::now() + RETURN_PATIENCE;
         loop {
             self.spill_idle(node, own, more_bytes).await;
-            let Some(Parked(spot)) = own.filter(|it| it.0.is_spilled()) else { return };
+            let Some(Parked(spot)) = own.filter(|it| !it.0.keep_in_memory()) else { return };
             match timeout(IDLE_AFTER, node.write_budget().reserve(spot.bytes)).await {
                 Ok(Ok(memory)) => {
                     let spot = spot.clone();
@@ -137,6 +137,12 @@ impl Spot {
         self.rows.try_lock().is_none_or(|rows| matches!(*rows, Rows::Spilled(_)))
     }
 
+    /// Whether the rows are in memory. If so, they no longer count as idle, however long their writer has waited for room.
+    fn keep_in_memory(&self) -> bool {
+        let rows = self.rows.try_lock().filter(|rows| matches!(**rows, Rows::InMemory(..)));
+        rows.inspect(|_| *self.idle_at.lock() = Instant::now() + IDLE_AFTER).is_some()
+    }
+
     fn load(&self, memory: Reservation) -> Result<()> {
         let mut rows = self.rows.lock();
         if let Rows::Spilled(spill) = &*rows {
@@ -171,6 +177,10 @@ impl Spot {
 }
 
 impl Parked {
+    pub fn is_in_memory(&self) -> bool {
+        self.0.keep_in_memory()
+    }
+
     /// Takes the rows back, and adds their memory to `memory`. They stay parked if this fails.
     pub fn take_back(&self, memory: &mut Reservation) -> Result<Bulk> {
         match &mut *self.0.rows.lock() {

@@ -271,6 +271,14 @@ impl Unsaved {
         Ok(())
     }
 
+    /// Takes back its rows if they are in memory, so that no one moves them to disk while more wait for a thread.
+    pub fn resume(&mut self) {
+        if self.parked.as_ref().is_some_and(Parked::is_in_memory) {
+            // Adding the rows reports a failure.
+            _ = self.unpark();
+        }
+    }
+
     /// Has idle transactions give up the memory for its own rows and so many more bytes.
     pub async fn make_room(&self, shared: &Sessions, more_bytes: usize) {
         shared.parking.make_room(&shared.node, self.parked.as_ref(), more_bytes).await

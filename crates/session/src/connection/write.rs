@@ -163,6 +163,7 @@ impl Connection {
         unsaved
             .make_room(&self.shared, RESERVED_PER_BYTE * bytes + RESERVED_PER_ROW * rows.num_rows())
             .await;
+        unsaved.resume();
         unsaved.pushed_rows += count;
         target.has_views =
             unsaved.pushed_rows > FEW_ROWS && self.shared.node.has_views(target.table.id);
