@@ -15,3 +15,6 @@
 **Cost.** A read or `FLUSH` that waits for such rows gets `53100` too. The wait still takes a minute, as room may come back.
 
 **Test.** `a_write_that_waits_for_rows_without_room_is_told_so`, on small disks. It follows the script that showed the bug, and was not run without the fix. Three smaller setups never made an epoch wait.
+
+**The test's setup has changed since.** Checkpoints now give expired history back sooner. In one run the disks had room again 58 s after they filled, so the write rightly succeeded just before its wait ran out.
+The test now keeps ten minutes of history until it has dropped the views. Its checks are the same.

@@ -172,6 +172,8 @@ async fn a_write_that_waits_for_rows_without_room_is_told_so() {
     let (cluster, _disks) = start_on_small_disks_with(&["--memory", "2GiB"]).await;
     let (client, other) = (cluster.connect(0).await, cluster.connect(1).await);
     client.batch_execute("CREATE TABLE live (n int)").await.unwrap();
+    // Otherwise earlier epochs give their room back after a minute, just as the write stops waiting.
+    client.batch_execute("ALTER SYSTEM SET epoch_history = '10min'").await.unwrap();
     for view in 0..4 {
         let tag = Vec::from_iter((0..8).map(|it| format!("md5('{view} {it} ' || n)"))).join(" || ");
         let view = format!("CREATE MATERIALIZED VIEW v{view} AS SELECT n, {tag} AS tag FROM live");
@@ -188,6 +190,7 @@ async fn a_write_that_waits_for_rows_without_room_is_told_so() {
     assert!(format!("{error:?}").contains("epoch is late"), "{error:?}");
     assert_eq!(code(&error), "53100");
     other.batch_execute("DROP MATERIALIZED VIEW v0, v1, v2, v3").await.unwrap();
+    other.batch_execute("ALTER SYSTEM RESET epoch_history").await.unwrap();
     eventually("an epoch has the rows", async || other.batch_execute("FLUSH").await.ok()).await;
     assert_eq!(rows(&other, "SELECT count(*) FROM live").await.unwrap(), [saved.to_string()]);
 }
