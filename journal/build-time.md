@@ -35,3 +35,30 @@ A cold run of CI took 911 s, of which the build took 431 beside another build. I
 - **Leaving the install check and the open bugs to releases.** They run beside other steps or take about a minute, so no check was dropped.
 - **DataFusion 56** is not tried yet. In a cold build of 390 s, `datafusion-catalog` and `datafusion` took 72 and 92 s, one after the other and mostly on one core.
   That is the same cost of `async_trait`, which that release mends, and it is most of what is left.
+
+## One queue for CI
+
+CI took 2,141 s in five stages, each of which waited for its slowest step. Its steps now come from one table, each with the cores that it keeps busy, and start as soon as those are free (`scripts/step_queue.py`).
+The tests of Kafka have three brokers. The builds of earlier releases are kept by commit. The tests of archives had waited for each other's fixed addresses, and as root most now get a loopback of their own.
+
+One run on 32 cores, with the dependencies already built and 0.3.0 cached, took about 1,100 s. A second build ran beside its last third. The changes were not timed apart.
+
+| step | seconds | CPU-seconds |
+|---|---|---|
+| Building our crates and their tests | 123 | 2,094 |
+| 1,846 tests | 887 | 8,262 |
+| The two rolling upgrades | 502, 573 | 3,506 |
+| The bugs' scripts | 305 | 1,618 |
+| Three more builds: the install, 0.4.0 and the made-up release | 186 to 212 | 1,935 |
+| Real clients | 517 | 467 |
+| Kafka, in thirds | 173, 211; one did not start | 255 |
+
+**The aim of 20 minutes from cold is not shown.** The steps need about 20,000 CPU-seconds, which is over ten minutes of all 32 cores. DataFusion adds about seven minutes in which most cores idle.
+Next to try are optimized builds for the upgrades, and installing the clients' tools while DataFusion builds.
+
+Three brokers that start together lost one, most likely to a port that two had chosen. Each now locks a block of ports.
+
+## The profile `quick`
+
+It is `release` with incremental compilation. It was used on a machine with a load of 60 to 200, so the aim of two minutes from an edit to a benchmark has no fair figure yet.
+Its cache takes 3 GB, and that of a development build with tests 6 to 8 GB.

@@ -97,3 +97,18 @@ The meters' writers waited for each write, so those rates are lower bounds. But 
 | 0.4.0 | 0.19, 0.19, 0.18 | 0.58, 0.67, 0.60 | 3.49, 3.26, 3.25 |
 
 [Earlier runs](cost-of-fixes.md#release-040) had a p99 of 0.28 to 0.41 s for 0.4.0 on another such machine.
+
+## The first steps towards 0.5.0, on one machine
+
+`09d91e80` has early applying, hubs, the short schedule, the measure of strain, heads and window appends. It lacks the store's cache of hot layers and most of the work on queries.
+Release builds ran in turn on a quiet 32-core EPYC, with three nodes. Each turn had `dense` for 60 s, and then `--profile meters` for 45 s, with a million meters at 100,000 rows/s and `--memory 8GiB`. Every run was valid.
+
+| | 0.4.0 | `09d91e80` |
+|---|---|---|
+| `dense`: freshness p50, s | 0.26, 0.19, 0.19 | 0.17, 0.24, 0.17 |
+| Its p99, s | 0.77, 0.91, 1.26 | 0.53, **1.27**, 0.46 |
+| Its CPU-seconds for a million rows | 3.24, 3.29, 3.34 | 3.32, 3.17, 3.30 |
+| `meters`: freshness p99, s | 0.18, 0.19, 0.19 | 0.19, 0.19, 0.19 |
+| Its CPU-seconds for a million rows, with the readers' | 33.7, 37.6, 35.7 | 33.9, 34.9, 34.8 |
+
+The median p99 of `dense` fell from 0.91 to 0.53 s, but the ranges overlap. **CPU did not change on either load.** These runs are short, so no meter has more than a few readings, and `lag` is still young.
